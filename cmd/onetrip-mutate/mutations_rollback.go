@@ -53,7 +53,7 @@ var rollbackMutations = []mutation{
 	{"trust: a copy with a lost vote has caught up", "node/trust.go",
 		" || n.agreement.MayHaveLostVote(ctx, v)", "",
 		"testing/nodesim.TestCopyStaysRefusedWhileItMayHaveLostAVote"},
-	{"trust: a move makes a copy an original", "node/stopped_log_transfer.go",
+	{"trust: a move makes a copy an original", "storage/logtransfer/transfer.go",
 		"if provenance.IsCopy {", "if false {",
 		"testing/nodesim.TestCopiedLogIsRefusedAtItsNextNode"},
 	{"trust: a stopped replica is skipped", "storage/datadir/stopped_log_copy.go",

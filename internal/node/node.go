@@ -31,6 +31,7 @@ import (
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
+	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
 // node is a running server.
@@ -55,12 +56,13 @@ type node struct {
 	// comparisons maps a partition to its last comparison of digests.
 	comparisons sync.Map
 	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
-	haltedSites sync.Map
-	views       *view.Holder
-	calls       *rpc.Endpoint
-	replicas    *replicaset.Set
-	agreement   *agreement.Service
-	stopChecker *stopcheck.Checker
+	haltedSites  sync.Map
+	views        *view.Holder
+	calls        *rpc.Endpoint
+	replicas     *replicaset.Set
+	agreement    *agreement.Service
+	stopChecker  *stopcheck.Checker
+	logTransfers *logtransfer.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
 // This file runs the steps of 'onetrip reconfigure', one for each request.
@@ -274,7 +275,7 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(name string) bool { return r.Failures[name] != nil })
-	next.LogCopy, err = rpc.CallNamedNode[membership.LogCopyID](ctx, r.calls, destination, methodFetchStoppedLog, logTransfer{p.ID, r.View.Membership.Version, sources})
+	next.LogCopy, err = logtransfer.RequestLogCopy(ctx, r.calls, destination, logtransfer.Request{Partition: p.ID, Version: r.View.Membership.Version, Sources: sources})
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
+	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
 // registry is what the node's features add to it before it serves.
@@ -36,6 +37,9 @@ func (n *node) createFeatures() {
 		Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, IsDraining: n.isDraining, RepeatDrain: n.repeatDrain,
 	})
 	n.stopChecker = stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
+	n.logTransfers = logtransfer.New(logtransfer.Dependencies{
+		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas,
+	})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -46,7 +50,6 @@ func (n *node) setUpFeatures() {
 	n.addRoutes(n.agreement.ListRoutes()...)
 	n.setUpInitialization()
 	n.setUpReconfiguration()
-	n.setUpLogTransfer()
 	n.addTask(n.replicas.RetryDeletions)
 	n.setUpBackup()
 	n.setUpMonitoring()

@@ -1,4 +1,6 @@
-package node
+// Package logtransfer passes a stopped log, and its proof, to the node on which the replica continues. The source marks
+// its log as a copy before the destination stores it.
+package logtransfer
 
 import (
 	"context"
@@ -7,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"log/slog"
 	"os"
 
 	"golang.org/x/sync/singleflight"
@@ -15,14 +18,13 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
-
-// This file passes a stopped log, and its proof, to the node on which the replica continues. The source marks its log
-// as a copy before the destination stores it.
 
 const (
 	methodFetchStoppedLog rpc.Method = "fetch-stopped-log"
@@ -31,7 +33,7 @@ const (
 	methodSendStoppedLog rpc.Method = "send-stopped-log"
 )
 
-type logTransfer struct {
+type Request struct {
 	Partition placement.PartitionID `json:"partition"`
 	// Version is that of the membership in which the replica is stopped.
 	Version membership.Version `json:"version"`
@@ -46,14 +48,36 @@ type logProvenance struct {
 	IsCopy bool
 }
 
-func (n *node) setUpLogTransfer() {
-	rpc.AddStreamMethod(n.calls, methodSendStoppedLog, n.sendStoppedLog)
+// Dependencies are the parts of a node that the Service uses.
+type Dependencies struct {
+	Self     config.NodeID
+	Logger   *slog.Logger
+	Storage  *datadir.Directory
+	Views    *view.Holder
+	Calls    *rpc.Endpoint
+	Replicas *replicaset.Set
+}
+
+// Service sends and receives the stopped logs of one node.
+type Service struct {
+	Dependencies
+}
+
+// New returns the Service of a node, and registers its call methods.
+func New(dependencies Dependencies) *Service {
+	s := &Service{Dependencies: dependencies}
+	s.registerMethods()
+	return s
+}
+
+func (s *Service) registerMethods() {
+	rpc.AddStreamMethod(s.Calls, methodSendStoppedLog, s.sendStoppedLog)
 	// A transfer outlives the call that started it, and a repeated call waits for the same one.
 	var transfers singleflight.Group
-	rpc.AddMethod(n.calls, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
+	rpc.AddMethod(s.Calls, methodFetchStoppedLog, func(ctx context.Context, transfer Request) (membership.LogCopyID, error) {
 		select {
 		case result := <-transfers.DoChan(fmt.Sprint(transfer.Partition, transfer.Version), func() (any, error) {
-			return n.prepareLogCopy(context.WithoutCancel(ctx), transfer)
+			return s.prepareLogCopy(context.WithoutCancel(ctx), transfer)
 		}):
 			return result.Val.(membership.LogCopyID), result.Err
 		case <-ctx.Done():
@@ -62,23 +86,28 @@ func (n *node) setUpLogTransfer() {
 	})
 }
 
+// RequestLogCopy has the named destination fetch a stopped log. It returns the ID of the copy, or zero if no source has the log.
+func RequestLogCopy(ctx context.Context, calls *rpc.Endpoint, destination string, transfer Request) (membership.LogCopyID, error) {
+	return rpc.CallNamedNode[membership.LogCopyID](ctx, calls, destination, methodFetchStoppedLog, transfer)
+}
+
 // useStoppedLog runs operation while the node has the membership of transfer, so that no replica uses the log.
-func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error {
-	n.replicas.WaitUntilOpened()
-	n.replicas.LockView()
-	defer n.replicas.UnlockView()
-	if n.replicas.HasStopped() {
+func (s *Service) useStoppedLog(transfer Request, operation func() error) error {
+	s.Replicas.WaitUntilOpened()
+	s.Replicas.LockView()
+	defer s.Replicas.UnlockView()
+	if s.Replicas.HasStopped() {
 		return replicaset.ErrStopping
-	} else if n.views.GetMembership().Version != transfer.Version {
+	} else if s.Views.GetMembership().Version != transfer.Version {
 		return agreement.ErrMembershipChanged
 	}
 	return operation()
 }
 
-func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io.ReadWriter) error {
+func (s *Service) sendStoppedLog(_ context.Context, transfer Request, stream io.ReadWriter) error {
 	var records [][]byte
-	err := n.useStoppedLog(transfer, func() (err error) {
-		records, err = n.storage.ReadStoppedLog(transfer.Partition)
+	err := s.useStoppedLog(transfer, func() (err error) {
+		records, err = s.Storage.ReadStoppedLog(transfer.Partition)
 		return err
 	})
 	encoder := gob.NewEncoder(stream)
@@ -98,55 +127,55 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 		return fmt.Errorf("the destination's copy has the checksum %08x, expected %08x", checksum, expected)
 	}
 	var proof replica.DiskProof
-	if err := n.useStoppedLog(transfer, func() (err error) {
-		proof, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(transfer.Partition))
-		return n.replicas.StopOnError(err)
+	if err := s.useStoppedLog(transfer, func() (err error) {
+		proof, err = s.Storage.MarkLogCopy(s.Views.GetMembership().FindPartition(transfer.Partition))
+		return s.Replicas.StopOnError(err)
 	}); err != nil {
 		return err
 	}
-	return encoder.Encode(logProvenance{proof, n.storage.Log.IsCopy()})
+	return encoder.Encode(logProvenance{proof, s.Storage.Log.IsCopy()})
 }
 
 // prepareLogCopy fetches the log unless this node has an intact copy under the same fence. It returns the copy's ID, or zero if no source has the log.
-func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
+func (s *Service) prepareLogCopy(ctx context.Context, transfer Request) (membership.LogCopyID, error) {
 	id := transfer.Partition
 	var hasCopy bool
-	err := n.useStoppedLog(transfer, func() (err error) {
-		hasCopy, err = n.storage.CheckLogCopy(id) // An unfinished vote may name its ID.
+	err := s.useStoppedLog(transfer, func() (err error) {
+		hasCopy, err = s.Storage.CheckLogCopy(id) // An unfinished vote may name its ID.
 		return err
 	})
 	if err == nil && !hasCopy {
-		err = n.fetchStoppedLog(ctx, transfer)
+		err = s.fetchStoppedLog(ctx, transfer)
 	}
 	if err != nil {
 		return 0, err
 	}
 	var copyID membership.LogCopyID
-	err = n.useStoppedLog(transfer, func() (err error) {
-		if !n.storage.HasStoppedLog(id) {
+	err = s.useStoppedLog(transfer, func() (err error) {
+		if !s.Storage.HasStoppedLog(id) {
 			return nil
 		}
-		if _, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(id)); err == nil {
-			copyID, err = n.storage.ReadLogCopyID(id)
+		if _, err = s.Storage.MarkLogCopy(s.Views.GetMembership().FindPartition(id)); err == nil {
+			copyID, err = s.Storage.ReadLogCopyID(id)
 		}
-		return n.replicas.StopOnError(err)
+		return s.Replicas.StopOnError(err)
 	})
 	return copyID, err
 }
 
-func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error {
+func (s *Service) fetchStoppedLog(ctx context.Context, transfer Request) error {
 	for _, name := range transfer.Sources {
-		source, err := n.views.GetCluster().FindNode(name)
+		source, err := s.Views.GetCluster().FindNode(name)
 		if err != nil {
 			return err
 		}
 		var isFound bool
-		if source == n.self {
-			isFound = n.storage.HasStoppedLog(transfer.Partition)
-		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
-			n.storage.CheckRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
+		if source == s.Self {
+			isFound = s.Storage.HasStoppedLog(transfer.Partition)
+		} else if isFound, err = s.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
+			s.Storage.CheckRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
 			// A node whose disk hangs still answers other calls, but is as useless as an unreachable one.
-			n.logger.Warn("continuing without the stopped log of a node that sends nothing", "partition", transfer.Partition, "peer", name, "error", err)
+			s.Logger.Warn("continuing without the stopped log of a node that sends nothing", "partition", transfer.Partition, "peer", name, "error", err)
 		} else if err != nil {
 			return fmt.Errorf("copy its log from node %s, which must be stopped if it cannot send it: %w", name, err)
 		}
@@ -157,10 +186,10 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 	return nil
 }
 
-func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, transfer logTransfer) (isFound bool, _ error) {
+func (s *Service) receiveStoppedLog(ctx context.Context, source config.NodeID, transfer Request) (isFound bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := n.calls.OpenStream(ctx, source, methodSendStoppedLog, transfer)
+	stream, err := s.Calls.OpenStream(ctx, source, methodSendStoppedLog, transfer)
 	if err != nil {
 		return false, err
 	}
@@ -184,13 +213,13 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 	if err := decoder.Decode(&provenance); err != nil {
 		return false, err
 	}
-	return true, n.useStoppedLog(transfer, func() error {
+	return true, s.useStoppedLog(transfer, func() error {
 		if provenance.IsCopy {
-			if err := n.storage.Log.SetCopy(true); err != nil {
-				return n.replicas.StopOnError(err)
+			if err := s.Storage.Log.SetCopy(true); err != nil {
+				return s.Replicas.StopOnError(err)
 			}
 		}
-		return n.replicas.StopOnError(n.storage.WriteLogCopy(n.views.GetMembership().FindPartition(transfer.Partition), records, provenance.Proof))
+		return s.Replicas.StopOnError(s.Storage.WriteLogCopy(s.Views.GetMembership().FindPartition(transfer.Partition), records, provenance.Proof))
 	})
 }
 

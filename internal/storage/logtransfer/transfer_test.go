@@ -1,4 +1,4 @@
-package node
+package logtransfer
 
 import (
 	"os"
@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// newFencedNode returns a node that has a copy of the stopped log of partition 0, under membership 4.
-func newFencedNode(t *testing.T) *node {
+// newFencedService returns the Service of a node that has a copy of the stopped log of partition 0, under membership 4.
+func newFencedService(t *testing.T) *Service {
 	cluster := configtest.NewCluster(t)
 	fenced := membership.New(cluster, 4)
 	fenced.Partitions[0].State, fenced.Partitions[0].MinimumVersion = membership.StateFenced, 3
@@ -21,24 +21,24 @@ func newFencedNode(t *testing.T) *node {
 	testutil.RequireNoError(t, replicas.OpenReplicas())
 	t.Cleanup(func() { testutil.RequireNoError(t, replicas.Storage.Close()) })
 	testutil.RequireNoError(t, replicas.Storage.WriteLogCopy(&fenced.Partitions[0], [][]byte{{1}}, replica.DiskProof{}))
-	return &node{storage: replicas.Storage, views: replicas.Views, replicas: replicas}
+	return &Service{Dependencies: Dependencies{Storage: replicas.Storage, Views: replicas.Views, Replicas: replicas}}
 }
 
 // The vote of an interrupted step may name the copy's ID.
 func TestRepeatedFetchKeepsLogCopyID(t *testing.T) {
-	n := newFencedNode(t)
-	expected, err := n.storage.ReadLogCopyID(0)
+	s := newFencedService(t)
+	expected, err := s.Storage.ReadLogCopyID(0)
 	testutil.RequireNoError(t, err)
-	if actual, err := n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"old"}}); err != nil || actual != expected {
+	if actual, err := s.prepareLogCopy(t.Context(), Request{Version: 4, Sources: []string{"old"}}); err != nil || actual != expected {
 		t.Errorf("prepareLogCopy returned %d with error %v, expected %d", actual, err, expected)
 	}
 }
 
 func TestDamagedLogCopyIsFetchedAgain(t *testing.T) {
 	for _, name := range []string{"partition-0.stopped-log", "partition-0.log-copy"} {
-		n := newFencedNode(t)
-		testutil.RequireNoError(t, os.Truncate(filepath.Join(n.storage.Path, name), 0))
-		_, err := n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"unknown-source"}})
+		s := newFencedService(t)
+		testutil.RequireNoError(t, os.Truncate(filepath.Join(s.Storage.Path, name), 0))
+		_, err := s.prepareLogCopy(t.Context(), Request{Version: 4, Sources: []string{"unknown-source"}})
 		testutil.RequireError(t, err, "unknown-source") // Only a fetch looks up the source.
 	}
 }
