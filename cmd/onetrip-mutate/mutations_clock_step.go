@@ -71,7 +71,7 @@ var clockStepMutations = []mutation{
 	{"rule S5: a partition is added during a pending step", "node/reconfiguration.go",
 		"r.monitor.GetPendingStep() != 0", "false",
 		"testing/nodesim.TestNewPartitionWaitsForAcceptTime"},
-	{"rule S5: slots move to another cluster time", "node/clock_step.go",
+	{"rule S5: slots move to another cluster time", "cluster/migrator/migrator.go",
 		"if after.Latest != 0 && ", "if false && ",
 		"testing/nodesim.TestSlotsDoNotMoveBetweenDifferentClusterTimes"},
 }

@@ -23,7 +23,7 @@ var coordinatorMutations = []mutation{
 	{"coordinator: a blocked planner is not detected", "partition/planner.go",
 		"defer p.StopWatchdog(watchdog)", "p.StopWatchdog(watchdog)",
 		"partition.TestCoordinatorWithFaultyPlannerIsReplaced"},
-	{"coordinator: a blocked slot migration is not detected", "node/slot_migration.go",
+	{"coordinator: a blocked slot migration is not detected", "cluster/migrator/migrator.go",
 		"context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })", "source.StopWatchdog(watchdog)",
 		"node.TestJobFinishesAtNextCoordinator"},
 	{"coordinator: a failing comparison is not detected", "node/comparison.go",

@@ -10,7 +10,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
@@ -35,6 +37,7 @@ func (n *node) setUpBackup() {
 	rpc.AddMethod(n.calls, methodInspectSurvivor, server.inspectSurvivor)
 	rpc.AddStreamMethod(n.calls, methodReadRows, server.sendRows)
 	rpc.AddStreamMethod(n.calls, methodWriteRows, server.receiveChunk)
+	slotowner.AddMethod(n.calls, methodRaiseRestorePhase, serveRaiseRestorePhase)
 	n.setUpComparison(server.scanLimiter)
 	n.addTask(server.checkUnknownRestores)
 }
@@ -70,10 +73,10 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 		id := n.findSlotOwner(slot)
 		result, err := attempt(id)
 		isMoving := errors.Is(err, rpc.ErrSlotMoving) || err != nil && !n.views.GetPlacement().HasPartition(id)
-		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, slotMigrationRetryDelay) != nil {
+		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, migrator.RetryDelay) != nil {
 			return result, err
 		}
-		owners, _ := n.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
-		n.router.LearnSlots(owners.mergeTables())
+		owners, _ := n.slotOwners.GetSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
+		n.router.LearnSlots(owners.MergeTables())
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -115,13 +114,4 @@ func callMajorities[Result any](ctx context.Context, n *node, layout *placement.
 		}
 	}
 	return results, nil
-}
-
-// checkSameClusterTime returns an error unless remote, which another node read between before and after, is on the
-// same cluster time. Nodes without a partition in common exchange no probes, so only some may have seen a step (rule S5).
-func checkSameClusterTime(before, remote, after order.Interval) error {
-	if after.Latest != 0 && remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep || remote.Latest != 0 && before.Earliest.Sub(remote.Latest) > clock.MaxFollowedStep {
-		return fmt.Errorf("the cluster time of the destination differs by %v; run 'onetrip accept-time' once the wall clocks are right", remote.Earliest.Sub(before.Earliest).Round(time.Second))
-	}
-	return nil
 }

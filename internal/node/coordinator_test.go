@@ -86,14 +86,14 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 		})
 		var departingCount int
 		waitUntil(t, "slots are departing", func() bool {
-			_, _ = n.advanceRebalancing(t.Context(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
-			owners, _ := n.getSlotOwners(t.Context())
-			departingCount = owners.countDepartingSlots()
+			_, _ = n.rebalancer.AdvanceRebalancing(t.Context(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
+			owners, _ := n.slotOwners.GetSlotOwners(t.Context())
+			departingCount = owners.CountDepartingSlots()
 			return departingCount > 0
 		})
 		waitUntil(t, "a batch is handed over", func() bool {
-			owners, err := n.getSlotOwners(t.Context())
-			return err == nil && owners.countDepartingSlots() < departingCount
+			owners, err := n.slotOwners.GetSlotOwners(t.Context())
+			return err == nil && owners.CountDepartingSlots() < departingCount
 		})
 	})
 	t.Run("failing comparison", func(t *testing.T) {

@@ -19,8 +19,12 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/rebalance"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
+	"github.com/vurelia/onetrip/internal/cluster/slothints"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
@@ -37,7 +41,6 @@ import (
 // node is a running server.
 type node struct {
 	registry
-	layoutState
 	vote            *agreement.StoredVote
 	self            config.NodeID
 	host            Host
@@ -63,6 +66,10 @@ type node struct {
 	agreement    *agreement.Service
 	stopChecker  *stopcheck.Checker
 	logTransfers *logtransfer.Service
+	slotOwners   *slotowner.Reader
+	migrator     *migrator.Migrator
+	slotHints    *slothints.Service
+	rebalancer   *rebalance.Planner
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -145,7 +152,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	}
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
-		Backend: n.router, ProbeSite: n.probeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
+		Backend: n.router, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 		GetStatistics: n.getStatistics,
 	})
@@ -161,7 +168,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { n.router.Run(ctx) })
-	running.Go(func() { n.maintainSlots(ctx) })
+	running.Go(func() { n.slotHints.MaintainSlots(ctx) })
 	running.Go(func() { n.agreement.FollowMembership(ctx) })
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() {

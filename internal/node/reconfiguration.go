@@ -191,7 +191,9 @@ func (r *stepRun) runAction(ctx context.Context) error {
 		if err := r.moveSlots(ctx); err != nil {
 			return err
 		}
-		return r.forEachStepPartition(ctx, func(ctx context.Context, p *membership.Partition) error { return r.closePartition(ctx, p.ID) })
+		return r.forEachStepPartition(ctx, func(ctx context.Context, p *membership.Partition) error {
+			return r.rebalancer.ClosePartition(ctx, p.ID)
+		})
 	default:
 		return fmt.Errorf("unknown action %d", r.Action)
 	}
@@ -303,7 +305,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
 	}
-	ownership, err := r.readOwnership(ctx, firstID)
+	ownership, err := r.slotOwners.ReadOwnership(ctx, firstID)
 	if err != nil {
 		return err
 	}
@@ -320,7 +322,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 
 // moveSlots succeeds once the active partitions own all slots, in equal shares.
 func (r *stepRun) moveSlots(ctx context.Context) error {
-	remainingCount, err := r.advanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
+	remainingCount, err := r.rebalancer.AdvanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
 	if err == nil && remainingCount > 0 {
 		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)

@@ -8,7 +8,11 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/migrator"
+	"github.com/vurelia/onetrip/internal/cluster/rebalance"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
+	"github.com/vurelia/onetrip/internal/cluster/slothints"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
@@ -40,13 +44,20 @@ func (n *node) createFeatures() {
 	n.logTransfers = logtransfer.New(logtransfer.Dependencies{
 		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas,
 	})
+	n.slotOwners = slotowner.New(slotowner.Dependencies{Calls: n.calls})
+	n.migrator = migrator.New(migrator.Dependencies{Logger: n.logger, Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls})
+	n.slotHints = slothints.New(slothints.Dependencies{
+		Self: n.self, Router: n.router, Server: n.server, Views: n.views, Calls: n.calls, Migrator: n.migrator,
+	})
+	n.rebalancer = rebalance.New(rebalance.Dependencies{Router: n.router, Views: n.views, Calls: n.calls, SlotOwners: n.slotOwners, SlotHints: n.slotHints})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
 func (n *node) setUpFeatures() {
 	n.setUpAdminCalls()
 	n.setUpSecurity()
-	n.setUpSlots()
+	n.addRoutes(n.rebalancer.ListRoutes()...)
+	n.addTask(n.serveShardAddress)
 	n.addRoutes(n.agreement.ListRoutes()...)
 	n.setUpInitialization()
 	n.setUpReconfiguration()

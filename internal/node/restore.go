@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
@@ -20,9 +20,7 @@ const methodRaiseRestorePhase rpc.Method = "raise-restore-phase"
 
 const firstRestoringPhase slotmap.RestorePhase = 1
 
-var errRestoring = errors.New("no slot moves until the restore has finished")
-
-func findHighestPhase(owners slotOwners) (phase slotmap.RestorePhase) {
+func findHighestPhase(owners slotowner.Owners) (phase slotmap.RestorePhase) {
 	for _, ownership := range owners {
 		phase = max(phase, ownership.RestorePhase)
 	}
@@ -34,7 +32,7 @@ func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none
 	if err := s.node.bootstrapCluster(ctx, firstRestoringPhase); err != nil {
 		return none, err
 	}
-	owners, err := s.node.getSlotOwners(ctx)
+	owners, err := s.node.slotOwners.GetSlotOwners(ctx)
 	for id, ownership := range owners {
 		if ownership.RestorePhase == 0 {
 			return none, fmt.Errorf("%w: an earlier init has founded partition %d, which serves clients until the restore starts", admin.ErrInitialized, id)
@@ -45,27 +43,27 @@ func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none
 
 // GetRestorePhase implements admin.DataServer.
 func (s *dataServer) GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error) {
-	owners, err := s.node.getSlotOwners(ctx)
+	owners, err := s.node.slotOwners.GetSlotOwners(ctx)
 	return findHighestPhase(owners), err
 }
 
 // RaiseRestorePhase implements admin.DataServer. A restoring partition fences no slot, so once the
 // owners of all slots are restoring, no slot can reach a partition that is not.
 func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error) {
-	before, err := s.node.getSlotOwners(ctx)
+	before, err := s.node.slotOwners.GetSlotOwners(ctx)
 	if err != nil {
 		return 0, err
 	}
 	phase = max(phase, findHighestPhase(before))
 	err = rpc.RunForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
-		_, err := callSlotMethod[struct{}](ctx, s.node, methodRaiseRestorePhase, slotArguments{Partition: id, RestorePhase: phase})
+		_, err := slotowner.CallMethod[struct{}](ctx, s.node.calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id, RestorePhase: phase})
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	after, err := s.node.getSlotOwners(ctx)
-	for _, run := range after.mergeTables() {
+	after, err := s.node.slotOwners.GetSlotOwners(ctx)
+	for _, run := range after.MergeTables() {
 		if before[run.Owner] == nil {
 			return 0, fmt.Errorf("%w: slot %d %w", admin.ErrUnavailable, run.First, rpc.ErrSlotMoving)
 		}
@@ -73,8 +71,8 @@ func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.Restor
 	return phase, err
 }
 
-func serveRaiseRestorePhase(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
-	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
+func serveRaiseRestorePhase(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (struct{}, error) {
+	return struct{}{}, slotowner.SettleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
 		isChanged = o.RestorePhase < arguments.RestorePhase || o.IsRestoreUnknown
 		o.RestorePhase, o.IsRestoreUnknown = max(o.RestorePhase, arguments.RestorePhase), false
 		return isChanged, nil

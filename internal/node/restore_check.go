@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
@@ -49,7 +50,7 @@ func (s *dataServer) resolveUnknownRestore(ctx context.Context, id placement.Par
 		return err
 	}
 	if state == nil || job.IsFinished || job.Progress.IsLoaded {
-		_, err = callSlotMethod[struct{}](ctx, s.node, methodRaiseRestorePhase, slotArguments{Partition: id})
+		_, err = slotowner.CallMethod[struct{}](ctx, s.node.calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id})
 		return err
 	}
 	phase, err := s.RaiseRestorePhase(ctx, firstRestoringPhase)

@@ -1,9 +1,12 @@
-package node
+// Package migrator moves the departing slots of each partition whose coordinator is on this node. Every step is
+// safe if another node runs it too, or repeats it after a crash. docs/safety.md has the rules.
+package migrator
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,9 +16,12 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/migration"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
@@ -24,15 +30,12 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
-// This file moves the departing slots of each partition whose coordinator is on this node. Every step is
-// safe if another node runs it too, or repeats it after a crash. docs/safety.md has the rules.
-
 const (
 	methodClearSlots rpc.Method = "clear-slots"
 	methodAdoptSlots rpc.Method = "adopt-slots"
 
-	// slotMigrationRetryDelay follows a failed attempt.
-	slotMigrationRetryDelay = 500 * time.Millisecond
+	// RetryDelay follows a failed attempt.
+	RetryDelay = 500 * time.Millisecond
 	// slotMigrationTimeout is that of a slot migration's Watchdog. The longest step is a call to a silent node.
 	slotMigrationTimeout = rpc.MaxDialTimeout + transport.StreamIdleTimeout
 	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
@@ -41,35 +44,65 @@ const (
 	maxCopyPasses    = 4
 )
 
-var errOwnershipChanged = errors.New("the departing slots have changed")
+var (
+	errOwnershipChanged = errors.New("the departing slots have changed")
+	errRestoring        = errors.New("no slot moves until the restore has finished")
+)
 
-// slotMigrationSupervisor has, for each replica for which moveDepartingSlots runs, the function that ends it.
-type slotMigrationSupervisor map[*partition.Partition]context.CancelFunc
+// Dependencies are the parts of a node that the Migrator uses.
+type Dependencies struct {
+	Logger  *slog.Logger
+	Monitor *clock.Monitor
+	Router  *router.Router
+	Views   *view.Holder
+	Calls   *rpc.Endpoint
+}
 
-// updateMovers runs moveDepartingSlots for exactly the replicas that coordinate a partition with departing slots.
-func (s slotMigrationSupervisor) updateMovers(ctx context.Context, n *node, running *sync.WaitGroup) {
+// Migrator runs both sides of the slot migrations of one node.
+type Migrator struct {
+	Dependencies
+	// movers has, for each replica for which moveDepartingSlots runs, the function that ends it.
+	movers map[*partition.Partition]context.CancelFunc
+}
+
+// New returns the Migrator of a node, and registers its call methods.
+func New(dependencies Dependencies) *Migrator {
+	m := &Migrator{Dependencies: dependencies}
+	m.movers = map[*partition.Partition]context.CancelFunc{}
+	m.registerMethods()
+	return m
+}
+
+func (m *Migrator) registerMethods() {
+	slotowner.AddMethod(m.Calls, methodClearSlots, m.clearSlots)
+	slotowner.AddMethod(m.Calls, methodAdoptSlots, serveAdoptSlots)
+}
+
+// UpdateMovers runs moveDepartingSlots for exactly the replicas that coordinate a partition with departing slots.
+// Only one goroutine may call it.
+func (m *Migrator) UpdateMovers(ctx context.Context, running *sync.WaitGroup) {
 	var sources []*partition.Partition
-	for _, local := range n.views.GetPartitions() {
+	for _, local := range m.Views.GetPartitions() {
 		if status := local.GetStatus(); status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
 			sources = append(sources, local)
 		}
 	}
-	for local, cancel := range s {
+	for local, cancel := range m.movers {
 		if !slices.Contains(sources, local) {
 			cancel()
-			delete(s, local)
+			delete(m.movers, local)
 		}
 	}
 	for _, local := range sources {
-		if s[local] == nil {
+		if m.movers[local] == nil {
 			moveContext, cancel := context.WithCancel(ctx)
-			s[local] = cancel
-			running.Go(func() { n.moveDepartingSlots(moveContext, local) })
+			m.movers[local] = cancel
+			running.Go(func() { m.moveDepartingSlots(moveContext, local) })
 		}
 	}
 }
 
-func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
+func (m *Migrator) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
 	watchdog := source.StartWatchdog("handover", slotMigrationTimeout)
 	// A blocked attempt outlives ctx, and must not end a later term of this coordinator.
 	context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })
@@ -78,24 +111,24 @@ func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partiti
 		watchdog.RecordProgress()
 		ownership, err := source.GetOwnership(ctx)
 		if err == nil && len(ownership.Departing) > 0 && (!ownership.RestorePhase.IsRestoring() || len(ownership.GetFencedSlots()) > 0) {
-			if err = n.moveBatch(ctx, source, ownership); err == nil {
+			if err = m.moveBatch(ctx, source, ownership); err == nil {
 				watchdog.RecordAttempt(true)
 				continue
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
+			m.Logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
 			watchdog.RecordAttempt(false)
 		}
-		_ = timer.SleepFor(ctx, slotMigrationRetryDelay) // The loop checks ctx.
+		_ = timer.SleepFor(ctx, RetryDelay) // The loop checks ctx.
 	}
 }
 
 // moveBatch hands over the fenced slots or, if there are none, the next departing ones.
-func (n *node) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
+func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
 	batch := ownership.GetFencedSlots()
 	isFenced := len(batch) > 0
-	// closePartition must be able to see a departure before it starts. The end of the last batch need not be settled.
+	// The retirement of a partition must be able to see a departure before it starts. The end of the last batch need not be settled.
 	err := source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
 		return settled.Revision >= ownership.Revision || !isFenced && settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
 	})
@@ -113,19 +146,19 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	} else {
 		batch = migration.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
 	}
-	destination, callTime := batch[0].Owner, n.monitor.ReadInterval()
-	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
+	destination, callTime := batch[0].Owner, m.Monitor.ReadInterval()
+	cleared, err := slotowner.CallMethod[*clearedSlots](ctx, m.Calls, methodClearSlots, slotowner.Arguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
 	switch {
 	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, view.ErrNoPartition)):
-		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
+		m.Logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
 		return abandonDepartures(ctx, source, destination)
 	case err != nil:
 		return err
 	case cleared != nil && isFenced:
-		err = n.resumeImport(ctx, snapshot, cleared)
+		err = m.resumeImport(ctx, snapshot, cleared)
 	case cleared != nil:
-		if err = checkSameClusterTime(callTime, order.Interval{Earliest: cleared.Earliest, Latest: cleared.Latest}, n.monitor.ReadInterval()); err == nil {
-			err = n.importSlots(ctx, source, cleared.Step)
+		if err = checkSameClusterTime(callTime, order.Interval{Earliest: cleared.Earliest, Latest: cleared.Latest}, m.Monitor.ReadInterval()); err == nil {
+			err = m.importSlots(ctx, source, cleared.Step)
 		}
 	case !isFenced:
 		err = errOwnershipChanged
@@ -133,17 +166,17 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	if err != nil {
 		return err
 	}
-	return n.finishBatch(ctx, source, slotArguments{Partition: ownership.Self, Slots: batch})
+	return m.finishBatch(ctx, source, slotowner.Arguments{Partition: ownership.Self, Slots: batch})
 }
 
 // importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
-func (n *node) importSlots(ctx context.Context, source *partition.Partition, step command.SlotMigrationStep) error {
+func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition, step command.SlotMigrationStep) error {
 	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots, nil)
 	if err != nil {
 		return err
 	}
 	defer func() { snapshot.Close() }()
-	writer, start := n.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
+	writer, start := m.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
 	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
 		return err
 	}
@@ -167,7 +200,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, ste
 			return err
 		}
 	}
-	return n.finishImport(ctx, writer, start)
+	return m.finishImport(ctx, writer, start)
 }
 
 // writeChanges reads only the rows that older has seen change, so that the pause of a slot does not grow with its keys or tokens.
@@ -183,19 +216,19 @@ func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *s
 }
 
 // resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
-func (n *node) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
-	writer, start := n.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
+func (m *Migrator) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
+	writer, start := m.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
 	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
 		return err
 	}
-	return n.finishImport(ctx, writer, start)
+	return m.finishImport(ctx, writer, start)
 }
 
 // finishImport sends the step that lets the destination serve the slots. Their last pass began at passStart.
-func (n *node) finishImport(ctx context.Context, writer *migration.Writer, passStart time.Time) error {
+func (m *Migrator) finishImport(ctx context.Context, writer *migration.Writer, passStart time.Time) error {
 	err := writer.Finish(ctx, command.SlotImported)
 	if slots := writer.GetLastStep().Slots; err == nil {
-		n.logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
+		m.Logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
 			"slot_count", slots.CountSlots(), "final_pass_time", time.Since(passStart))
 	}
 	return err
@@ -203,7 +236,7 @@ func (n *node) finishImport(ctx context.Context, writer *migration.Writer, passS
 
 // fenceSlots returns once the source's last checkpoint has the final rows of batch (rule 11).
 func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.Table) error {
-	return settleOwnership(ctx, source, func(o *slotmap.Ownership) (bool, error) {
+	return slotowner.SettleOwnership(ctx, source, func(o *slotmap.Ownership) (bool, error) {
 		fenced := o.GetFencedSlots()
 		switch {
 		case slices.Equal(fenced, batch):
@@ -219,15 +252,15 @@ func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.
 }
 
 // finishBatch follows the import of batch.Slots. batch.Partition is their source.
-func (n *node) finishBatch(ctx context.Context, source *partition.Partition, batch slotArguments) error {
+func (m *Migrator) finishBatch(ctx context.Context, source *partition.Partition, batch slotowner.Arguments) error {
 	adopted := make(chan error, 1)
 	go func() {
-		_, err := callSlotMethod[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
+		_, err := slotowner.CallMethod[struct{}](ctx, m.Calls, methodAdoptSlots, slotowner.Arguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
 		adopted <- err
 	}()
-	cleared, err := n.clearSlots(ctx, source, batch)
+	cleared, err := m.clearSlots(ctx, source, batch)
 	if cleared != nil {
-		err = n.newRowWriter(ctx, batch.Partition, cleared.Step).Finish(ctx, command.SlotPurged)
+		err = m.newRowWriter(ctx, batch.Partition, cleared.Step).Finish(ctx, command.SlotPurged)
 	}
 	if err = errors.Join(err, <-adopted); err != nil {
 		return err
@@ -265,18 +298,18 @@ type clearedSlots struct {
 
 // clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
 // the buckets that match a summary. It returns nil if an earlier attempt has finished.
-func (n *node) clearSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (*clearedSlots, error) {
+func (m *Migrator) clearSlots(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (*clearedSlots, error) {
 	if len(arguments.Slots) == 0 {
 		return nil, fmt.Errorf("%w: no slots to clear", admin.ErrInvalid)
 	}
 	if _, err := local.GetOwnership(ctx); err != nil { // A replica that does not serve could not finish.
 		return nil, err
 	}
-	writer := n.newRowWriter(ctx, arguments.Partition, command.SlotMigrationStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
+	writer := m.newRowWriter(ctx, arguments.Partition, command.SlotMigrationStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
 	if isStarted, err := writer.Start(ctx); !isStarted {
 		return nil, err
 	}
-	ownership, err := serveReadOwnership(ctx, local, arguments)
+	ownership, err := slotowner.ReadLocalOwnership(ctx, local, arguments)
 	if err != nil {
 		return nil, err
 	}
@@ -298,19 +331,19 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if err != nil {
 		return nil, err
 	}
-	now := n.monitor.ReadInterval()
+	now := m.Monitor.ReadInterval()
 	return &clearedSlots{writer.GetLastStep(), buckets, now.Earliest, now.Latest}, nil
 }
 
-func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
+func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (struct{}, error) {
 	return struct{}{}, local.AdoptSlots(ctx, arguments.Slots)
 }
 
-func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.SlotMigrationStep) *migration.Writer {
+func (m *Migrator) newRowWriter(ctx context.Context, target placement.PartitionID, last command.SlotMigrationStep) *migration.Writer {
 	session := rand.Uint64() | 1<<63 // Client connections count from 1.
 	return migration.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
 		partition.GetProgressCallback(ctx)()
-		n.router.SubmitTo(target, session, operation, done)
+		m.Router.SubmitTo(target, session, operation, done)
 	})
 }
 
@@ -323,4 +356,13 @@ func watchScans(ctx context.Context, rows rowformat.RowScanner) rowformat.RowSca
 			return visit(storageKey, value)
 		})
 	})
+}
+
+// checkSameClusterTime returns an error unless remote, which another node read between before and after, is on the
+// same cluster time. Nodes without a partition in common exchange no probes, so only some may have seen a step (rule S5).
+func checkSameClusterTime(before, remote, after order.Interval) error {
+	if after.Latest != 0 && remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep || remote.Latest != 0 && before.Earliest.Sub(remote.Latest) > clock.MaxFollowedStep {
+		return fmt.Errorf("the cluster time of the destination differs by %v; run 'onetrip accept-time' once the wall clocks are right", remote.Earliest.Sub(before.Earliest).Round(time.Second))
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package node
+package rebalance
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
@@ -15,22 +16,22 @@ import (
 
 const methodClose rpc.Method = "close"
 
-// closePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
+// ClosePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
 // It is idempotent. A failure can leave the partition closed, if a slot migration to it was planned meanwhile.
-func (n *node) closePartition(ctx context.Context, id placement.PartitionID) error {
-	err := n.checkUnused(ctx, id)
+func (p *Planner) ClosePartition(ctx context.Context, id placement.PartitionID) error {
+	err := p.checkUnused(ctx, id)
 	if err == nil {
-		_, err = callSlotMethod[struct{}](ctx, n, methodClose, slotArguments{Partition: id})
+		_, err = slotowner.CallMethod[struct{}](ctx, p.Calls, methodClose, slotowner.Arguments{Partition: id})
 	}
 	if err != nil {
 		return err
 	}
-	return n.checkUnused(ctx, id)
+	return p.checkUnused(ctx, id)
 }
 
 // checkUnused reads the sources of slot migrations before the partition itself, since a slot migration ends in that order.
-func (n *node) checkUnused(ctx context.Context, id placement.PartitionID) error {
-	owners, err := n.getSlotOwners(ctx)
+func (p *Planner) checkUnused(ctx context.Context, id placement.PartitionID) error {
+	owners, err := p.SlotOwners.GetSlotOwners(ctx)
 	if err != nil {
 		return err
 	}
@@ -39,15 +40,15 @@ func (n *node) checkUnused(ctx context.Context, id placement.PartitionID) error 
 			return fmt.Errorf("%w: partition %d is handing slots over to partition %d", admin.ErrUnavailable, source, id)
 		}
 	}
-	own, err := n.readOwnership(ctx, id)
-	if err == nil && (len(own.Departing) > 0 || len(own.GetOwnedSlots()) > 0 || len(owners.mergeTables().Merge(own.Table).SelectOwner(id)) > 0) {
+	own, err := p.SlotOwners.ReadOwnership(ctx, id)
+	if err == nil && (len(own.Departing) > 0 || len(own.GetOwnedSlots()) > 0 || len(owners.MergeTables().Merge(own.Table).SelectOwner(id)) > 0) {
 		err = fmt.Errorf("%w: partition %d still has slots", admin.ErrUnavailable, id)
 	}
 	return err
 }
 
-func serveClose(ctx context.Context, local *partition.Partition, _ slotArguments) (struct{}, error) {
-	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
+func serveClose(ctx context.Context, local *partition.Partition, _ slotowner.Arguments) (struct{}, error) {
+	return struct{}{}, slotowner.SettleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
 		isChanged, o.IsClosed = !o.IsClosed, true
 		return isChanged, nil
 	})

@@ -1,4 +1,5 @@
-package node
+// Package slothints keeps the router's hints of the slots' owners, and the client server's layout, up to date.
+package slothints
 
 import (
 	"context"
@@ -10,12 +11,13 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 )
-
-// This file keeps the router's hints of the slots' owners up to date.
 
 const (
 	methodExchangeHints rpc.Method = "exchange-hints"
@@ -30,27 +32,54 @@ const (
 
 var errNoBootstrap = fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
 
-// maintainSlots polls this node's replicas and its router until ctx ends.
-func (n *node) maintainSlots(ctx context.Context) {
+// Dependencies are the parts of a node that the Service uses.
+type Dependencies struct {
+	Self     config.NodeID
+	Router   *router.Router
+	Server   *server.Server
+	Views    *view.Holder
+	Calls    *rpc.Endpoint
+	Migrator *migrator.Migrator
+}
+
+// Service collects hints from the local replicas, and exchanges them with other nodes.
+type Service struct {
+	Dependencies
+	layoutMutex sync.Mutex
+	// publishedLayout is the one that the client server last received.
+	publishedLayout server.Layout
+}
+
+// New returns the Service of a node, and registers its call methods.
+func New(dependencies Dependencies) *Service {
+	s := &Service{Dependencies: dependencies}
+	s.registerMethods()
+	return s
+}
+
+func (s *Service) registerMethods() { rpc.AddMethod(s.Calls, methodExchangeHints, s.mergeHints) }
+
+// MaintainSlots polls this node's replicas and its router until ctx ends.
+func (s *Service) MaintainSlots(ctx context.Context) {
 	ticker := time.NewTicker(slotPollInterval)
 	defer ticker.Stop()
 	var running sync.WaitGroup
 	defer running.Wait()
 	var published server.Layout
-	movers, exchange := slotMigrationSupervisor{}, hintExchange{startedAt: time.Now()}
+	exchange := hintExchange{startedAt: time.Now()}
 	for {
 		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
-		for _, local := range n.views.GetPartitions() {
-			n.router.LearnSlots(local.GetStatus().SlotTable)
+		for _, local := range s.Views.GetPartitions() {
+			s.Router.LearnSlots(local.GetStatus().SlotTable)
 		}
-		current := n.publishLayout()
+		current := s.publishLayout()
 		if !current.IsEqual(published) {
 			published, exchange.urgentInterval = current, 0
 		}
-		if member, isDue := exchange.selectMember(current, n.self); isDue {
-			running.Go(func() { _ = n.exchangeHintsWith(ctx, member) })
+		if member, isDue := exchange.selectMember(current, s.Self); isDue {
+			running.Go(func() { _ = s.ExchangeHintsWith(ctx, member) })
 		}
-		movers.updateMovers(ctx, n, &running)
+		s.Migrator.UpdateMovers(ctx, &running)
 		select {
 		case <-ctx.Done():
 			return
@@ -59,29 +88,23 @@ func (n *node) maintainSlots(ctx context.Context) {
 	}
 }
 
-// layoutState is the view as the client server last received it.
-type layoutState struct {
-	layoutMutex     sync.Mutex
-	publishedLayout server.Layout
-}
-
 // publishLayout gives the client server the current layout, and returns it.
-func (n *node) publishLayout() server.Layout {
-	n.layoutMutex.Lock()
-	defer n.layoutMutex.Unlock()
-	v := n.views.Load()
-	current := server.Layout{Cluster: v.Cluster, Placement: v.Placement, Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
-	if !current.IsEqual(n.publishedLayout) {
-		n.server.Reconfigure(current)
-		n.publishedLayout = current
+func (s *Service) publishLayout() server.Layout {
+	s.layoutMutex.Lock()
+	defer s.layoutMutex.Unlock()
+	v := s.Views.Load()
+	current := server.Layout{Cluster: v.Cluster, Placement: v.Placement, Slots: s.Router.GetSlotTable(), Unserved: s.Router.ListInterruptedPartitions()}
+	if !current.IsEqual(s.publishedLayout) {
+		s.Server.Reconfigure(current)
+		s.publishedLayout = current
 	}
 	return current
 }
 
-// probeSite implements server.datadir.Options.ProbeSite.
-func (n *node) probeSite() (isPending bool) {
-	if isPending = n.router.ProbeSite(); !isPending {
-		n.publishLayout()
+// ProbeSite implements server.datadir.Options.ProbeSite.
+func (s *Service) ProbeSite() (isPending bool) {
+	if isPending = s.Router.ProbeSite(); !isPending {
+		s.publishLayout()
 	}
 	return isPending
 }
@@ -112,28 +135,28 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 	return members[rand.IntN(len(members))], true
 }
 
-// exchangeHintsWith may fail without harm, since a later exchange repeats the hints.
-func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) error {
-	if n.views.GetMembership().Version == 0 { // The answer could be from another bootstrap.
+// ExchangeHintsWith may fail without harm, since a later exchange repeats the hints.
+func (s *Service) ExchangeHintsWith(ctx context.Context, member config.NodeID) error {
+	if s.Views.GetMembership().Version == 0 { // The answer could be from another bootstrap.
 		return errNoBootstrap
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*n.calls.GetDialTimeout())
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Calls.GetDialTimeout())
 	defer cancel()
-	encoded, err := rpc.CallNode[[]byte](ctx, n.calls, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil))
+	encoded, err := rpc.CallNode[[]byte](ctx, s.Calls, member, methodExchangeHints, s.Router.GetSlotTable().AppendEncoding(nil))
 	if err == nil {
-		_, err = n.mergeHints(ctx, encoded)
+		_, err = s.mergeHints(ctx, encoded)
 	}
 	return err
 }
 
 // mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
-func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
-	if n.views.GetMembership().Version == 0 {
+func (s *Service) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
+	if s.Views.GetMembership().Version == 0 {
 		return nil, errNoBootstrap
 	}
 	hints, err := slotmap.DecodeTable(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	return n.router.LearnSlots(hints).AppendEncoding(nil), nil
+	return s.Router.LearnSlots(hints).AppendEncoding(nil), nil
 }
