@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/admin/clockstep"
 )
 
 // setUpClockFiles loads and maintains the holdover, the time bound, the steps, and the clock file that release 358d835 left in the data directory.
@@ -17,7 +19,7 @@ func (n *node) setUpClockFiles() error {
 	if err != nil {
 		return err
 	}
-	fileSystem := n.host.getFileSystem()
+	fileSystem := n.storage.GetFileSystem()
 	legacyPath, boundPath := n.getLegacyClockPath(), filepath.Join(n.storage.Path, "time-bound")
 	for path, saveFile := range map[string]func(context.Context, vfs.FS, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
 		n.addTask(func(ctx context.Context) {
@@ -27,7 +29,7 @@ func (n *node) setUpClockFiles() error {
 		})
 	}
 	err = errors.Join(n.monitor.LoadLegacyDelay(fileSystem, legacyPath, n.logger), n.monitor.LoadStartBound(fileSystem, boundPath, n.logger),
-		n.monitor.LoadStepState(fileSystem, n.getClockStepPath(), n.logger))
+		n.monitor.LoadStepState(fileSystem, clockstep.GetStatePath(n.storage), n.logger))
 	n.monitor.SetHoldoverStore(holdoverFile)
 	return err
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,8 +25,6 @@ type Host struct {
 	// WrapMachine is that of partition.datadir.Options.
 	WrapMachine func(replica.StateMachine) replica.StateMachine
 }
-
-func (h Host) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
 
 // selectMemory keeps the proofs in the process if the machine has no file system in memory.
 func (h Host) selectMemory(logger *slog.Logger) *diskproof.Memory {

@@ -31,7 +31,7 @@ func (n *node) setUpMonitoring() {
 	n.addRoutes(n.reporter.ListRoutes()...)
 	n.metrics.MustRegister(&metrics.Collector{
 		GetView: source.GetView, GetMachine: n.views.GetMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
-		GetLog: func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.host.getFileSystem(), Logger: n.logger,
+		GetLog: func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.storage.GetFileSystem(), Logger: n.logger,
 	})
 }
 

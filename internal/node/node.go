@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
@@ -70,6 +71,7 @@ type node struct {
 	migrator     *migrator.Migrator
 	slotHints    *slothints.Service
 	rebalancer   *rebalance.Planner
+	clockSteps   *clockstep.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

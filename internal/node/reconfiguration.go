@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -147,7 +148,7 @@ func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
 	// The nodes of a new partition may exchange probes with none that has seen the step (rule S5).
 	if len(r.Next.Partitions) > len(r.View.Membership.Partitions) && r.monitor.GetPendingStep() != 0 {
-		return errPendingClockStep
+		return clockstep.ErrPending
 	}
 	quorum := r.ReadAcceptors(ctx)
 	r.AreDisksTrusted, r.AbandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
@@ -50,6 +51,9 @@ func (n *node) createFeatures() {
 		Self: n.self, Router: n.router, Server: n.server, Views: n.views, Calls: n.calls, Migrator: n.migrator,
 	})
 	n.rebalancer = rebalance.New(rebalance.Dependencies{Router: n.router, Views: n.views, Calls: n.calls, SlotOwners: n.slotOwners, SlotHints: n.slotHints})
+	n.clockSteps = clockstep.New(clockstep.Dependencies{
+		Logger: n.logger, Monitor: n.monitor, Router: n.router, Storage: n.storage, Views: n.views, Calls: n.calls, ReportFailure: n.reportFailure,
+	})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -67,5 +71,6 @@ func (n *node) setUpFeatures() {
 	redundancy.RegisterMethods(n.calls, n.reporter)
 	n.addRoutes(n.stopChecker.ListRoutes()...)
 	n.setUpDiskTrust()
-	n.setUpClockSteps()
+	n.addRoutes(n.clockSteps.ListRoutes()...)
+	n.addTask(n.clockSteps.RecordClockSteps)
 }

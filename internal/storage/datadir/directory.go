@@ -53,7 +53,8 @@ type Options struct {
 	CheckRedundancy func([]placement.PartitionID) error
 }
 
-func (o *Options) getFileSystem() vfs.FS { return cmp.Or(o.FileSystem, vfs.Default) }
+// GetFileSystem returns FileSystem or its default.
+func (o *Options) GetFileSystem() vfs.FS { return cmp.Or(o.FileSystem, vfs.Default) }
 
 // Directory is a node's data directory. The caller serializes the methods that concern partitions.
 type Directory struct {
@@ -74,13 +75,13 @@ type Directory struct {
 func Open(cluster *config.Cluster, self config.NodeID, options Options) (*Directory, error) {
 	d := &Directory{Options: options, Path: cluster.Nodes[self].DataDirectory, Cache: store.NewCache(cluster.CacheBytes)}
 	var err error
-	if d.lock, err = diskfile.LockDirectory(d.getFileSystem(), d.Path); err != nil {
+	if d.lock, err = diskfile.LockDirectory(d.GetFileSystem(), d.Path); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.checkLayout(describeLayout(cluster, self)), d.getFileSystem().RemoveAll(filepath.Join(d.Path, deletedName))); err != nil {
+	if err := errors.Join(d.checkLayout(describeLayout(cluster, self)), d.GetFileSystem().RemoveAll(filepath.Join(d.Path, deletedName))); err != nil {
 		return nil, err
 	}
-	return d, saveEntry(d.getFileSystem(), cluster, self)
+	return d, saveEntry(d.GetFileSystem(), cluster, self)
 }
 
 // OpenLog replays the log. Like OpenMachine, it replaces damaged files with empty ones.
@@ -143,7 +144,7 @@ func (d *Directory) TakeRecords(id placement.PartitionID) []replica.Record {
 // ListPartitions returns the partitions that have a store or log records. One may appear twice.
 func (d *Directory) ListPartitions() ([]placement.PartitionID, error) {
 	ids := slices.Collect(maps.Keys(d.records))
-	names, err := d.getFileSystem().List(d.Path)
+	names, err := d.GetFileSystem().List(d.Path)
 	for _, name := range names {
 		var id placement.PartitionID
 		if _, err := fmt.Sscanf(name, storeFormat, &id); err == nil {
@@ -177,7 +178,7 @@ func (d *Directory) appendDropRecord(id placement.PartitionID) error {
 
 // CheckUnlocked returns an error while a store, or a snapshot of it, is open. It creates a missing directory.
 func (d *Directory) CheckUnlocked(id placement.PartitionID) error {
-	lock, err := diskfile.LockDirectory(d.getFileSystem(), d.GetStoreDirectory(id))
+	lock, err := diskfile.LockDirectory(d.GetFileSystem(), d.GetStoreDirectory(id))
 	if err != nil {
 		return err
 	}
@@ -193,14 +194,14 @@ func (d *Directory) DeleteStore(id placement.PartitionID) error {
 		return nil
 	}
 	d.Logger.Info("deleting the store of a replica that has left this node", "partition", id)
-	if err := d.getFileSystem().Rename(directory, deleted); err != nil {
+	if err := d.GetFileSystem().Rename(directory, deleted); err != nil {
 		return err
 	}
 	if err := d.deleteStoppedLog(id); err != nil { // It syncs the rename too.
 		return err
 	}
 	d.deleteQuarantinedCopies(directory)
-	return d.getFileSystem().RemoveAll(deleted)
+	return d.GetFileSystem().RemoveAll(deleted)
 }
 
 // describeLayout returns the part of the configuration that cannot change for a data directory.
@@ -213,7 +214,7 @@ func describeLayout(cluster *config.Cluster, self config.NodeID) string {
 func (d *Directory) checkLayout(expected string) error {
 	path := filepath.Join(d.Path, "layout")
 	var stored string
-	exists, err := diskfile.Read(d.getFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &stored) })
+	exists, err := diskfile.Read(d.GetFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &stored) })
 	switch {
 	case errors.Is(err, diskfile.ErrDamaged):
 		d.Logger.Warn("rewriting a damaged layout file", "error", err)
@@ -224,7 +225,7 @@ func (d *Directory) checkLayout(expected string) error {
 	case exists:
 		return nil
 	}
-	return diskfile.Write(d.getFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
+	return diskfile.Write(d.GetFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
 }
 
 // Close follows the closing of all machines.

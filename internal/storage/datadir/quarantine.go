@@ -47,16 +47,16 @@ func (d *Directory) quarantineDirectory(directory string, cause error) error {
 		target = fmt.Sprintf("%s.%d%s", directory, number, damagedSuffix)
 	}
 	d.Logger.Error("quarantining damaged data; it will be copied from peers", "moved_to", target, "error", cause)
-	if err := d.getFileSystem().Rename(directory, target); err != nil {
+	if err := d.GetFileSystem().Rename(directory, target); err != nil {
 		return err
 	}
-	return diskfile.SyncDirectory(d.getFileSystem(), d.Path)
+	return diskfile.SyncDirectory(d.GetFileSystem(), d.Path)
 }
 
 func (d *Directory) listQuarantinedCopies(directory string) (paths []string) {
-	names, _ := d.getFileSystem().List(d.Path) // An unlisted copy is kept, because Rename replaces no directory.
+	names, _ := d.GetFileSystem().List(d.Path) // An unlisted copy is kept, because Rename replaces no directory.
 	for _, name := range names {
-		if path := d.getFileSystem().PathJoin(d.Path, name); strings.HasPrefix(path, directory+".") && strings.HasSuffix(path, damagedSuffix) {
+		if path := d.GetFileSystem().PathJoin(d.Path, name); strings.HasPrefix(path, directory+".") && strings.HasSuffix(path, damagedSuffix) {
 			paths = append(paths, path)
 		}
 	}
@@ -66,7 +66,7 @@ func (d *Directory) listQuarantinedCopies(directory string) (paths []string) {
 // deleteQuarantinedCopies only logs a failure, because the damage itself can prevent the deletion.
 func (d *Directory) deleteQuarantinedCopies(directory string) {
 	for _, path := range d.listQuarantinedCopies(directory) {
-		if err := d.getFileSystem().RemoveAll(path); err != nil {
+		if err := d.GetFileSystem().RemoveAll(path); err != nil {
 			d.Logger.Warn("cannot delete quarantined data", "error", err)
 		}
 	}

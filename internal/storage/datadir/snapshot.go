@@ -14,7 +14,7 @@ var ErrNoData = errors.New("the replica has no data")
 
 // OpenSnapshot returns a snapshot of a store that no replica uses. The store stays locked until the snapshot is closed.
 func (d *Directory) OpenSnapshot(id placement.PartitionID) (*statemachine.Snapshot, error) {
-	fileSystem := d.getFileSystem()
+	fileSystem := d.GetFileSystem()
 	if _, err := fileSystem.Stat(d.GetStoreDirectory(id)); err != nil { // statemachine.Open would create it.
 		return nil, errors.Join(ErrNoData, err)
 	}

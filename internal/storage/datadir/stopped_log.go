@@ -33,13 +33,13 @@ func serializeStoppedLog(records *[][]byte) func(*codec.Coder) {
 }
 
 func (d *Directory) writeStoppedLog(id placement.PartitionID, records [][]byte) error {
-	return diskfile.Write(d.getFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
+	return diskfile.Write(d.GetFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
 }
 
 // ReadStoppedLog returns no records if the file is missing or damaged, and the replica is then a new incarnation. An
 // unreadable file may be intact, so it is an error unless CheckRedundancy succeeds.
 func (d *Directory) ReadStoppedLog(id placement.PartitionID) (records [][]byte, err error) {
-	_, err = diskfile.Read(d.getFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
+	_, err = diskfile.Read(d.GetFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
 	if !errors.Is(err, diskfile.ErrDamaged) || errors.Is(err, diskfile.ErrUnreadable) && d.CheckRedundancy([]placement.PartitionID{id}) != nil {
 		return records, err
 	}
@@ -56,7 +56,7 @@ func (d *Directory) deleteStoppedLog(id placement.PartitionID) error {
 
 // deleteFile durably deletes a file of diskfile.Write in the data directory.
 func (d *Directory) deleteFile(path string) error {
-	fileSystem := d.getFileSystem()
+	fileSystem := d.GetFileSystem()
 	return errors.Join(fileSystem.RemoveAll(path), fileSystem.RemoveAll(path+".tmp"), diskfile.SyncDirectory(fileSystem, d.Path))
 }
 
@@ -68,7 +68,7 @@ func (d *Directory) SaveStoppedLog(id placement.PartitionID) error {
 	if _, hasRecords := d.records[id]; !hasRecords {
 		return nil
 	}
-	if _, err := d.getFileSystem().Stat(d.getStoppedLogPath(id)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := d.GetFileSystem().Stat(d.getStoppedLogPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return err // An existing file is complete, and the records may be those of an interrupted RestoreStoppedLog.
 	}
 	if err := d.syncLog(); err != nil {

@@ -37,11 +37,11 @@ func (d *Directory) getCopyMarkerPath(id placement.PartitionID) string {
 
 func (d *Directory) writeCopyMarker(assignment *membership.Partition) error {
 	marker := copyMarker{assignment.MinimumVersion, membership.LogCopyID(rand.Uint64() | 1)}
-	return diskfile.Write(d.getFileSystem(), d.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.serializeFields)
+	return diskfile.Write(d.GetFileSystem(), d.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.serializeFields)
 }
 
 func (d *Directory) readCopyMarker(id placement.PartitionID) (marker copyMarker, exists bool, err error) {
-	exists, err = diskfile.Read(d.getFileSystem(), d.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.serializeFields)
+	exists, err = diskfile.Read(d.GetFileSystem(), d.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.serializeFields)
 	return marker, exists, err
 }
 
@@ -70,7 +70,7 @@ func (d *Directory) HasCopyMarker(id placement.PartitionID) bool {
 }
 
 func (d *Directory) hasFile(path string) bool {
-	_, err := d.getFileSystem().Stat(path)
+	_, err := d.GetFileSystem().Stat(path)
 	return err == nil
 }
 
@@ -100,7 +100,7 @@ func (d *Directory) MarkLogCopy(assignment *membership.Partition) (proof replica
 		return proof, err
 	}
 	replicaProof.StoreProof(replica.DiskProof{})
-	return copyProof.LoadProof(), diskfile.SyncDirectory(d.getFileSystem(), d.Path) // A crash may have left the marker unsynced.
+	return copyProof.LoadProof(), diskfile.SyncDirectory(d.GetFileSystem(), d.Path) // A crash may have left the marker unsynced.
 }
 
 // WriteLogCopy replaces the stopped log. A crash leaves neither records without a marker, nor an earlier log with one.

@@ -20,7 +20,7 @@ func (d *Directory) getWrongRowsMarkerPath(id placement.PartitionID) string {
 
 // MarkWrongRows durably records that the rows of a partition's store differ from those of the other replicas.
 func (d *Directory) MarkWrongRows(id placement.PartitionID) error {
-	return diskfile.Write(d.getFileSystem(), d.getWrongRowsMarkerPath(id), wrongRowsMarkerFormatVersion, func(*codec.Coder) {})
+	return diskfile.Write(d.GetFileSystem(), d.getWrongRowsMarkerPath(id), wrongRowsMarkerFormatVersion, func(*codec.Coder) {})
 }
 
 // QuarantineWrongRows quarantines a marked store, which must be closed, if the shared log no longer has the records that halt it.
@@ -28,7 +28,7 @@ func (d *Directory) QuarantineWrongRows(id placement.PartitionID) error {
 	if len(d.records[id]) > 0 {
 		return nil
 	}
-	if _, err := d.getFileSystem().Stat(d.getWrongRowsMarkerPath(id)); errors.Is(err, fs.ErrNotExist) {
+	if _, err := d.GetFileSystem().Stat(d.getWrongRowsMarkerPath(id)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
