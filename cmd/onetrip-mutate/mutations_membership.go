@@ -2,9 +2,9 @@ package main
 
 // membershipMutations breaks the rules of bootstraps and of changes of the membership.
 var membershipMutations = []mutation{
-	{"membership: any removal of an acceptor trusts a bare majority", "node/reconfiguration.go",
+	{"membership: any removal of an acceptor trusts a bare majority", "cluster/reconfiguration/coordinator.go",
 		"return r.Failures[name] != nil && (kept == nil", "return (kept == nil",
-		"node.TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority"},
+		"cluster/reconfiguration.TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority"},
 	{"membership: empty replicas are bootstrapped without their bootstrap members", "consensus/replica/bootstrap_members.go",
 		"if bootstrapMemberCount < r.getMajority() {", "if bootstrapMemberCount < 0 {",
 		"testing/nodesim.TestInitRefusesLostPartition"},

@@ -41,3 +41,6 @@ func (n *node) newAdminHandler() *admin.Handler {
 	handler.GetBootstrap = n.views.FormatBootstrap
 	return handler
 }
+
+// Initialize implements admin.Node.
+func (n *node) Initialize(ctx context.Context) error { return n.bootstrapper.BootstrapCluster(ctx, 0) }

@@ -18,11 +18,13 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
+	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/rebalance"
+	"github.com/vurelia/onetrip/internal/cluster/reconfiguration"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/slothints"
 	"github.com/vurelia/onetrip/internal/cluster/slotowner"
@@ -72,6 +74,8 @@ type node struct {
 	slotHints    *slothints.Service
 	rebalancer   *rebalance.Planner
 	clockSteps   *clockstep.Service
+	bootstrapper *bootstrap.Service
+	coordinator  *reconfiguration.Coordinator
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

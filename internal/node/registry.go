@@ -8,9 +8,12 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
+	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/rebalance"
+	"github.com/vurelia/onetrip/internal/cluster/reconfiguration"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/slothints"
 	"github.com/vurelia/onetrip/internal/cluster/slotowner"
@@ -39,7 +42,10 @@ func (n *node) createFeatures() {
 	})
 	n.agreement = agreement.New(agreement.Dependencies{
 		Vote: n.vote, Self: n.self, Logger: n.logger, Injector: n.injector, Transport: n.transport, Monitor: n.monitor, Router: n.router,
-		Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, IsDraining: n.isDraining, RepeatDrain: n.repeatDrain,
+		Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, IsDraining: n.isDraining,
+		RepeatDrain: func(ctx context.Context, ballot *agreement.BallotRun, next *membership.Membership) error {
+			return n.coordinator.RepeatDrain(ctx, ballot, next)
+		},
 	})
 	n.stopChecker = stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
 	n.logTransfers = logtransfer.New(logtransfer.Dependencies{
@@ -54,6 +60,11 @@ func (n *node) createFeatures() {
 	n.clockSteps = clockstep.New(clockstep.Dependencies{
 		Logger: n.logger, Monitor: n.monitor, Router: n.router, Storage: n.storage, Views: n.views, Calls: n.calls, ReportFailure: n.reportFailure,
 	})
+	n.bootstrapper = bootstrap.New(bootstrap.Dependencies{Reporter: n.reporter, Views: n.views, Calls: n.calls, Agreement: n.agreement})
+	n.coordinator = reconfiguration.New(reconfiguration.Dependencies{
+		Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
+		Agreement: n.agreement, SlotOwners: n.slotOwners, Rebalancer: n.rebalancer, Bootstrapper: n.bootstrapper,
+	})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -63,8 +74,7 @@ func (n *node) setUpFeatures() {
 	n.addRoutes(n.rebalancer.ListRoutes()...)
 	n.addTask(n.serveShardAddress)
 	n.addRoutes(n.agreement.ListRoutes()...)
-	n.setUpInitialization()
-	n.setUpReconfiguration()
+	n.addRoutes(n.coordinator.ListRoutes()...)
 	n.addTask(n.replicas.RetryDeletions)
 	n.setUpBackup()
 	n.setUpMonitoring()

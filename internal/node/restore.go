@@ -29,7 +29,7 @@ func findHighestPhase(owners slotowner.Owners) (phase slotmap.RestorePhase) {
 
 // InitializeForRestore implements admin.DataServer.
 func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if err := s.node.bootstrapCluster(ctx, firstRestoringPhase); err != nil {
+	if err := s.node.bootstrapper.BootstrapCluster(ctx, firstRestoringPhase); err != nil {
 		return none, err
 	}
 	owners, err := s.node.slotOwners.GetSlotOwners(ctx)

@@ -1,4 +1,5 @@
-package node
+// Package bootstrap creates the first membership of a cluster, and the first epoch of each partition.
+package bootstrap
 
 import (
 	"context"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -20,8 +23,6 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
-// This file bootstraps partitions.
-
 const (
 	methodBootstrap           rpc.Method = "found"
 	methodBootstrapMembership rpc.Method = "found-membership"
@@ -30,15 +31,11 @@ const (
 	servicePollInterval = 50 * time.Millisecond
 )
 
-type bootstrapArguments struct {
+// Request describes the first epoch of a partition.
+type Request struct {
 	Partition placement.PartitionID `json:"partition"`
 	// Policy defaults to that of the bootstrap node's configuration.
-	Policy string `json:"policy,omitempty"`
-}
-
-// bootstrapCall is the argument of methodBootstrap.
-type bootstrapCall struct {
-	bootstrapArguments
+	Policy       string               `json:"policy,omitempty"`
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }
 
@@ -50,12 +47,32 @@ type listedReplica struct {
 
 type replicaList map[placement.PartitionID]listedReplica
 
-func (n *node) setUpInitialization() {
-	rpc.AddMethod(n.calls, methodBootstrap, n.serveBootstrap)
-	rpc.AddMethod(n.calls, methodBootstrapMembership, n.serveBootstrapID)
-	rpc.AddMethod(n.calls, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
+// Dependencies are the parts of a node that the Service uses.
+type Dependencies struct {
+	Reporter  *report.Reporter
+	Views     *view.Holder
+	Calls     *rpc.Endpoint
+	Agreement *agreement.Service
+}
+
+// Service runs and serves bootstraps at one node.
+type Service struct {
+	Dependencies
+}
+
+// New returns the Service of a node, and registers its call methods.
+func New(dependencies Dependencies) *Service {
+	s := &Service{Dependencies: dependencies}
+	s.registerMethods()
+	return s
+}
+
+func (s *Service) registerMethods() {
+	rpc.AddMethod(s.Calls, methodBootstrap, s.serveBootstrap)
+	rpc.AddMethod(s.Calls, methodBootstrapMembership, s.serveBootstrapID)
+	rpc.AddMethod(s.Calls, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
 		listed := replicaList{}
-		for id, local := range n.views.GetPartitions() {
+		for id, local := range s.Views.GetPartitions() {
 			status := local.GetStatus()
 			listed[id] = listedReplica{status.Member.Incarnation, status.Configuration != nil}
 		}
@@ -63,16 +80,15 @@ func (n *node) setUpInitialization() {
 	})
 }
 
-// Initialize bootstraps each partition that has never existed, at the first site, and returns nil once all serve.
-func (n *node) Initialize(ctx context.Context) error { return n.bootstrapCluster(ctx, 0) }
-
-func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase) error {
-	if err := n.bootstrapMembership(ctx); err != nil {
+// BootstrapCluster bootstraps each partition that has never existed, at the first site and in the given restore phase.
+// It returns nil once all serve.
+func (s *Service) BootstrapCluster(ctx context.Context, phase slotmap.RestorePhase) error {
+	if err := s.bootstrapMembership(ctx); err != nil {
 		return err
 	}
 	var hasBootstrappedAny atomic.Bool
-	err := n.calls.ForEachPartition(func(id placement.PartitionID) error {
-		isNew, err := n.callBootstrapMember(ctx, bootstrapCall{bootstrapArguments{Partition: id}, phase})
+	err := s.Calls.ForEachPartition(func(id placement.PartitionID) error {
+		isNew, err := s.BootstrapPartition(ctx, Request{Partition: id, RestorePhase: phase})
 		if isNew {
 			hasBootstrappedAny.Store(true)
 		}
@@ -81,30 +97,30 @@ func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase)
 	switch {
 	case errors.Is(err, admin.ErrInitialized):
 		return fmt.Errorf("%w; the nodes %q have data; start the others with their data directories, or, for a new cluster, empty all nodes before starting any",
-			err, n.listNodesWithData(ctx))
+			err, s.listNodesWithData(ctx))
 	case err != nil:
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	case !hasBootstrappedAny.Load():
 		return admin.ErrInitialized
 	}
-	return n.calls.ForEachPartition(func(id placement.PartitionID) error { return n.waitForService(ctx, id) })
+	return s.Calls.ForEachPartition(func(id placement.PartitionID) error { return s.waitForService(ctx, id) })
 }
 
 // waitForService returns once a replica of the partition serves.
-func (n *node) waitForService(ctx context.Context, id placement.PartitionID) error {
+func (s *Service) waitForService(ctx context.Context, id placement.PartitionID) error {
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
-	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return n.reporter.GetPartitionStatus(ctx, id).IsServing, nil }) != nil {
+	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return s.Reporter.GetPartitionStatus(ctx, id).IsServing, nil }) != nil {
 		return fmt.Errorf("%w: partition %d is founded, but does not serve after %v", admin.ErrUnavailable, id, rpc.CallTimeout)
 	}
 	return nil
 }
 
 // listNodesWithData returns the reachable members that know an epoch of some partition.
-func (n *node) listNodesWithData(ctx context.Context) (names []string) {
-	v := n.views.Load()
+func (s *Service) listNodesWithData(ctx context.Context) (names []string) {
+	v := s.Views.Load()
 	members := v.Placement.GetNodes()
-	for index, outcome := range rpc.CallNodes[replicaList](ctx, n.calls, members, methodListReplicas, struct{}{}) {
+	for index, outcome := range rpc.CallNodes[replicaList](ctx, s.Calls, members, methodListReplicas, struct{}{}) {
 		for _, listed := range outcome.Result {
 			if listed.HasEpoch {
 				names = append(names, v.Cluster.Nodes[members[index]].Name)
@@ -115,9 +131,9 @@ func (n *node) listNodesWithData(ctx context.Context) (names []string) {
 }
 
 // recordBootstrapMembers sets the BootstrapMembers of each partition of first, the membership that the provisional v is about to get.
-func (n *node) recordBootstrapMembers(ctx context.Context, v *view.View, first *membership.Membership) error {
+func (s *Service) recordBootstrapMembers(ctx context.Context, v *view.View, first *membership.Membership) error {
 	members := v.Placement.GetNodes()
-	outcomes := rpc.CallNodes[replicaList](ctx, n.calls, members, methodListReplicas, struct{}{})
+	outcomes := rpc.CallNodes[replicaList](ctx, s.Calls, members, methodListReplicas, struct{}{})
 	for index := range first.Partitions {
 		assignment := &first.Partitions[index]
 		for site, member := range v.Placement.GetReplicaNodes(assignment.ID) {
@@ -135,21 +151,21 @@ func (n *node) recordBootstrapMembers(ctx context.Context, v *view.View, first *
 	return nil
 }
 
-// callBootstrapMember creates a partition at the first site, and reports false if it exists already.
-func (n *node) callBootstrapMember(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
-	target, err := n.views.FindReplicaNode(arguments.Partition, 0)
+// BootstrapPartition creates a partition at the first site, and reports false if it exists already.
+func (s *Service) BootstrapPartition(ctx context.Context, arguments Request) (isNew bool, err error) {
+	target, err := s.Views.FindReplicaNode(arguments.Partition, 0)
 	if err != nil {
 		return false, err
 	}
-	if isNew, err = rpc.CallNode[bool](ctx, n.calls, target, methodBootstrap, arguments); err != nil {
-		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.views.GetCluster().Nodes[target].Name, err)
+	if isNew, err = rpc.CallNode[bool](ctx, s.Calls, target, methodBootstrap, arguments); err != nil {
+		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, s.Views.GetCluster().Nodes[target].Name, err)
 	}
 	return isNew, err
 }
 
 // serveBootstrap gives slots only to a partition of the first membership, and only while it has its bootstrap members.
-func (n *node) serveBootstrap(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
-	v := n.views.Load()
+func (s *Service) serveBootstrap(ctx context.Context, arguments Request) (isNew bool, err error) {
+	v := s.Views.Load()
 	hosted, isHosted := v.Replicas[arguments.Partition]
 	if !isHosted || v.Membership.Version == 0 {
 		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.Membership.Version)
@@ -172,28 +188,28 @@ func (n *node) serveBootstrap(ctx context.Context, arguments bootstrapCall) (isN
 
 // bootstrapMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
 // that concurrent requests draw one BootstrapID.
-func (n *node) bootstrapMembership(ctx context.Context) error {
-	if v := n.views.Load(); v.Membership.Version == 0 {
+func (s *Service) bootstrapMembership(ctx context.Context) error {
+	if v := s.Views.Load(); v.Membership.Version == 0 {
 		bootstrapMember := v.Placement.GetNode(v.Membership.Partitions[0].ID, 0)
-		_, err := rpc.CallNode[struct{}](ctx, n.calls, bootstrapMember, methodBootstrapMembership, struct{}{})
+		_, err := rpc.CallNode[struct{}](ctx, s.Calls, bootstrapMember, methodBootstrapMembership, struct{}{})
 		if err == nil {
-			err = n.agreement.ExchangeMembership(ctx, bootstrapMember)
+			err = s.Agreement.ExchangeMembership(ctx, bootstrapMember)
 		}
 		if err != nil {
 			return fmt.Errorf("node %s: %w", v.Cluster.Nodes[bootstrapMember].Name, err)
 		}
 	}
-	if n.views.GetMembership().Version > 1 {
+	if s.Views.GetMembership().Version > 1 {
 		return admin.ErrInitialized
 	}
 	return nil
 }
 
 // serveBootstrapID requires all nodes to answer, since one that does not may belong to an existing cluster.
-func (n *node) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if v := n.views.Load(); v.Membership.Version == 0 {
-		for _, err := range n.agreement.ExchangeWithMembers(ctx, v) {
-			if n.views.GetMembership().Version == 0 {
+func (s *Service) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if v := s.Views.Load(); v.Membership.Version == 0 {
+		for _, err := range s.Agreement.ExchangeWithMembers(ctx, v) {
+			if s.Views.GetMembership().Version == 0 {
 				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 			}
 		}
@@ -201,13 +217,13 @@ func (n *node) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{},
 		file.Nodes = file.Nodes[:len(v.Membership.Nodes)] // ReceiveMemberList appends the others.
 		first := membership.New(&file, 1)
 		first.Bootstrap = membership.BootstrapID(rand.Uint64() | 1)
-		if err := n.recordBootstrapMembers(ctx, v, first); err != nil {
+		if err := s.recordBootstrapMembers(ctx, v, first); err != nil {
 			return none, err
 		}
-		if err := n.agreement.AdoptMembership(n.agreement.AddLineages(ctx, first, nil)); err != nil {
+		if err := s.Agreement.AdoptMembership(s.Agreement.AddLineages(ctx, first, nil)); err != nil {
 			return none, err
 		}
 	}
-	n.agreement.ExchangeWithMembers(ctx, n.views.Load())
+	s.Agreement.ExchangeWithMembers(ctx, s.Views.Load())
 	return none, nil
 }

@@ -1,4 +1,4 @@
-package node
+package reconfiguration
 
 import (
 	"encoding/json"

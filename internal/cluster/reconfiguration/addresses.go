@@ -1,4 +1,4 @@
-package node
+package reconfiguration
 
 import (
 	"cmp"
@@ -46,12 +46,12 @@ func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target
 }
 
 // probeAddress returns nil if the member answers at its new peer address, and has this node's membership.
-func (n *node) probeAddress(ctx context.Context, change addressChange) error {
+func (c *Coordinator) probeAddress(ctx context.Context, change addressChange) error {
 	ctx = transport.WithPeerAddress(ctx, change.id, change.listed.Addresses.Peer)
-	if change.id != n.self {
-		return n.agreement.ExchangeMembership(ctx, change.id)
+	if change.id != c.Self {
+		return c.Agreement.ExchangeMembership(ctx, change.id)
 	}
-	stream, err := n.transport.OpenStream(ctx, n.self) // A call would not use the network.
+	stream, err := c.Transport.OpenStream(ctx, c.Self) // A call would not use the network.
 	if err == nil {
 		_ = stream.Close() // The handshake is the result.
 	}

@@ -1,9 +1,11 @@
-package node
+// Package reconfiguration runs the steps of 'onetrip reconfigure', one for each request.
+package reconfiguration
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -11,19 +13,23 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/health"
+	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
+	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/rebalance"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
-
-// This file runs the steps of 'onetrip reconfigure', one for each request.
 
 const (
 	methodDrainReplica rpc.Method = "drain-replica"
@@ -35,49 +41,75 @@ const (
 	moveDrainDuration = 30 * time.Second
 )
 
-// coordinator runs steps at this node.
-type coordinator struct {
-	*node
-	mutex timer.Mutex // held during a step
-}
-
 // stepRun is one attempt at a step.
 type stepRun struct {
-	*node
+	*Coordinator
 	*agreement.BallotRun
 	*membership.Step
 	remainingSlotCount int // set by moveSlots
 }
 
-func (n *node) setUpReconfiguration() {
-	rpc.AddMethod(n.calls, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
-		if local := n.views.GetPartitions()[id]; local != nil {
+// Dependencies are the parts of a node that the Coordinator uses.
+type Dependencies struct {
+	Self         config.NodeID
+	Logger       *slog.Logger
+	Transport    *transport.Transport
+	Monitor      *clock.Monitor
+	Reporter     *report.Reporter
+	Views        *view.Holder
+	Calls        *rpc.Endpoint
+	Agreement    *agreement.Service
+	SlotOwners   *slotowner.Reader
+	Rebalancer   *rebalance.Planner
+	Bootstrapper *bootstrap.Service
+}
+
+// Coordinator runs steps at one node.
+type Coordinator struct {
+	Dependencies
+	stepMutex timer.Mutex // held during a step
+}
+
+// New returns the Coordinator of a node, and registers its call methods.
+func New(dependencies Dependencies) *Coordinator {
+	c := &Coordinator{Dependencies: dependencies}
+	c.registerMethods()
+	return c
+}
+
+func (c *Coordinator) registerMethods() {
+	rpc.AddMethod(c.Calls, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+		if local := c.Views.GetPartitions()[id]; local != nil {
 			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
-			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.reporter.IsBehind(local.GetStatus()) {
+			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !c.Reporter.IsBehind(local.GetStatus()) {
 				return struct{}{}, err
 			}
 		}
 		return struct{}{}, nil
 	})
-	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, (&coordinator{node: n}).serveStep)
-	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.agreement.ReceiveMemberList)
-	route.MaxBodyBytes, memberListRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
-	n.addRoutes(route, memberListRoute)
 }
 
-func (c *coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {
+// ListRoutes returns the admin routes of this package.
+func (c *Coordinator) ListRoutes() []admin.Route {
+	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, c.serveStep)
+	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, c.Agreement.ReceiveMemberList)
+	route.MaxBodyBytes, memberListRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
+	return []admin.Route{route, memberListRoute}
+}
+
+func (c *Coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {
 	// A client that disconnects must not leave a replica drained and still placed.
 	ctx = context.WithoutCancel(ctx)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	v, failures := c.agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
-	run := stepRun{node: c.node, BallotRun: c.agreement.NewBallotRun(v, failures)}
+	c.stepMutex.Lock()
+	defer c.stepMutex.Unlock()
+	v, failures := c.Agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
+	run := stepRun{Coordinator: c, BallotRun: c.Agreement.NewBallotRun(v, failures)}
 	current, target := run.View.Membership, &request.Target
 	ctx, verifiedTarget, addressError := run.verifyAddresses(ctx, target)
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
-	progress.Bootstrap = c.views.FormatBootstrap()
+	progress.Bootstrap = c.Views.FormatBootstrap()
 	isReachable := func(name string) bool { return run.Failures[name] == nil }
 	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
 	if len(steps) > 0 {
@@ -114,11 +146,11 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 
 // checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
 func (r *stepRun) checkCoordinator(target *membership.Target) error {
-	current, name := r.View.Membership, r.View.Cluster.Nodes[r.self].Name
+	current, name := r.View.Membership, r.View.Cluster.Nodes[r.Self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
-	if err := r.agreement.CheckViewIsCurrent(r.View, r.Failures); err != nil {
+	if err := r.Agreement.CheckViewIsCurrent(r.View, r.Failures); err != nil {
 		return err
 	}
 	err := current.CheckTarget(target)
@@ -147,7 +179,7 @@ func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 
 func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
 	// The nodes of a new partition may exchange probes with none that has seen the step (rule S5).
-	if len(r.Next.Partitions) > len(r.View.Membership.Partitions) && r.monitor.GetPendingStep() != 0 {
+	if len(r.Next.Partitions) > len(r.View.Membership.Partitions) && r.Monitor.GetPendingStep() != 0 {
 		return clockstep.ErrPending
 	}
 	quorum := r.ReadAcceptors(ctx)
@@ -164,7 +196,7 @@ func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequ
 	if err := r.ProposeMembership(ctx, r.Next); err != nil {
 		return err
 	}
-	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
+	r.Logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
 	return nil
 }
 
@@ -193,20 +225,20 @@ func (r *stepRun) runAction(ctx context.Context) error {
 			return err
 		}
 		return r.forEachStepPartition(ctx, func(ctx context.Context, p *membership.Partition) error {
-			return r.rebalancer.ClosePartition(ctx, p.ID)
+			return r.Rebalancer.ClosePartition(ctx, p.ID)
 		})
 	default:
 		return fmt.Errorf("unknown action %d", r.Action)
 	}
 }
 
-// repeatDrain runs ActionDrain for the replicas that next, the step of an earlier ballot, stops. The other actions
+// RepeatDrain runs ActionDrain for the replicas that next, the step of an earlier ballot, stops. The other actions
 // establish facts that stay true, but the redundancy that this one checked may be gone. It cannot return to a partition with
 // another replica on one of AbandonedNodes, whose replacement has to follow next. That partition pauses until the
 // stopped replica continues from its log.
-func (n *node) repeatDrain(ctx context.Context, ballot *agreement.BallotRun, next *membership.Membership) error {
+func (c *Coordinator) RepeatDrain(ctx context.Context, ballot *agreement.BallotRun, next *membership.Membership) error {
 	step := &membership.Step{Action: membership.ActionDrain}
-	run := stepRun{node: n, BallotRun: n.agreement.NewBallotRun(ballot.View, n.agreement.ExchangeWithMembers(ctx, ballot.View)), Step: step}
+	run := stepRun{Coordinator: c, BallotRun: c.Agreement.NewBallotRun(ballot.View, c.Agreement.ExchangeWithMembers(ctx, ballot.View)), Step: step}
 	for _, assignment := range next.Partitions {
 		if assignment.State != membership.StateStopped || ballot.View.Membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
 			continue
@@ -230,7 +262,7 @@ func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(conte
 
 // describeReplicas returns the state of the partition's replica at each site.
 func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []health.Voter {
-	return redundancy.CollectVoters(ctx, r.calls, r.View, []placement.PartitionID{p.ID}, r.Failures)[0]
+	return redundancy.CollectVoters(ctx, r.Calls, r.View, []placement.PartitionID{p.ID}, r.Failures)[0]
 }
 
 // checkRedundancy lets a replica that does not serve move whenever the others are a connected majority.
@@ -253,7 +285,7 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 	if r.Failures[p.Nodes[r.Site]] != nil {
 		return nil
 	}
-	_, err := rpc.CallNode[struct{}](ctx, r.calls, r.View.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
+	_, err := rpc.CallNode[struct{}](ctx, r.Calls, r.View.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
 	return err
 }
 
@@ -278,7 +310,7 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(name string) bool { return r.Failures[name] != nil })
-	next.LogCopy, err = logtransfer.RequestLogCopy(ctx, r.calls, destination, logtransfer.Request{Partition: p.ID, Version: r.View.Membership.Version, Sources: sources})
+	next.LogCopy, err = logtransfer.RequestLogCopy(ctx, r.Calls, destination, logtransfer.Request{Partition: p.ID, Version: r.View.Membership.Version, Sources: sources})
 	return err
 }
 
@@ -302,11 +334,11 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 		return err
 	}
 	firstID := r.View.Membership.Partitions[0].ID
-	first := r.reporter.GetPartitionStatus(ctx, firstID)
+	first := r.Reporter.GetPartitionStatus(ctx, firstID)
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
 	}
-	ownership, err := r.slotOwners.ReadOwnership(ctx, firstID)
+	ownership, err := r.SlotOwners.ReadOwnership(ctx, firstID)
 	if err != nil {
 		return err
 	}
@@ -315,7 +347,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	if phase.IsRestoring() {
 		phase--
 	}
-	if _, err := r.callBootstrapMember(ctx, bootstrapCall{bootstrapArguments{p.ID, first.Policy}, phase}); err != nil {
+	if _, err := r.Bootstrapper.BootstrapPartition(ctx, bootstrap.Request{Partition: p.ID, Policy: first.Policy, RestorePhase: phase}); err != nil {
 		return err
 	}
 	return errors.New("no majority serves it yet")
@@ -323,7 +355,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 
 // moveSlots succeeds once the active partitions own all slots, in equal shares.
 func (r *stepRun) moveSlots(ctx context.Context) error {
-	remainingCount, err := r.rebalancer.AdvanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
+	remainingCount, err := r.Rebalancer.AdvanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
 	if err == nil && remainingCount > 0 {
 		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)
