@@ -26,7 +26,7 @@ var coordinatorMutations = []mutation{
 	{"coordinator: a blocked slot migration is not detected", "cluster/migrator/migrator.go",
 		"context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })", "source.StopWatchdog(watchdog)",
 		"node.TestJobFinishesAtNextCoordinator"},
-	{"coordinator: a failing comparison is not detected", "node/comparison.go",
+	{"coordinator: a failing comparison is not detected", "admin/comparison/comparison.go",
 		"hasMajority || hasPassedPosition(answers)", "true",
 		"node.TestJobFinishesAtNextCoordinator"},
 }

@@ -44,3 +44,6 @@ func (n *node) newAdminHandler() *admin.Handler {
 
 // Initialize implements admin.Node.
 func (n *node) Initialize(ctx context.Context) error { return n.bootstrapper.BootstrapCluster(ctx, 0) }
+
+// Verify implements admin.Node.
+func (n *node) Verify(ctx context.Context) admin.Verification { return n.comparator.Verify(ctx) }

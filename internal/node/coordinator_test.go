@@ -99,6 +99,6 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	t.Run("failing comparison", func(t *testing.T) {
 		t.Parallel()
 		n := startNodes(t, "compute-digest", func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
-		waitUntil(t, "partition 0 is compared", func() bool { return !n.getComparisonStatus(0).LastComparisonTime.IsZero() })
+		waitUntil(t, "partition 0 is compared", func() bool { return !n.comparator.GetComparisonStatus(0).LastComparisonTime.IsZero() })
 	})
 }

@@ -56,7 +56,7 @@ func (s reportSource) GetView() report.View {
 }
 
 func (s reportSource) GetComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
-	return s.getComparisonStatus(id)
+	return s.comparator.GetComparisonStatus(id)
 }
 
 func (s reportSource) HasServingRoute() bool { return s.router.HasServingRoute() }

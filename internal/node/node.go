@@ -14,9 +14,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
+	"github.com/vurelia/onetrip/internal/admin/comparison"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
+	"github.com/vurelia/onetrip/internal/backup/dataserver"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -59,23 +61,21 @@ type node struct {
 	reporter        *report.Reporter
 	firstFailure    chan error // later ones are dropped
 	hasDrainStarted atomic.Bool
-	// comparisons maps a partition to its last comparison of digests.
-	comparisons sync.Map
-	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
-	haltedSites  sync.Map
-	views        *view.Holder
-	calls        *rpc.Endpoint
-	replicas     *replicaset.Set
-	agreement    *agreement.Service
-	stopChecker  *stopcheck.Checker
-	logTransfers *logtransfer.Service
-	slotOwners   *slotowner.Reader
-	migrator     *migrator.Migrator
-	slotHints    *slothints.Service
-	rebalancer   *rebalance.Planner
-	clockSteps   *clockstep.Service
-	bootstrapper *bootstrap.Service
-	coordinator  *reconfiguration.Coordinator
+	views           *view.Holder
+	calls           *rpc.Endpoint
+	replicas        *replicaset.Set
+	agreement       *agreement.Service
+	stopChecker     *stopcheck.Checker
+	logTransfers    *logtransfer.Service
+	slotOwners      *slotowner.Reader
+	migrator        *migrator.Migrator
+	slotHints       *slothints.Service
+	rebalancer      *rebalance.Planner
+	clockSteps      *clockstep.Service
+	bootstrapper    *bootstrap.Service
+	coordinator     *reconfiguration.Coordinator
+	comparator      *comparison.Comparator
+	dataServer      *dataserver.Server
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

@@ -5,8 +5,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
+	"github.com/vurelia/onetrip/internal/admin/comparison"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
+	"github.com/vurelia/onetrip/internal/backup/dataserver"
+	"github.com/vurelia/onetrip/internal/backup/pacing"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -65,6 +68,15 @@ func (n *node) createFeatures() {
 		Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
 		Agreement: n.agreement, SlotOwners: n.slotOwners, Rebalancer: n.rebalancer, Bootstrapper: n.bootstrapper,
 	})
+	scanLimiter := pacing.NewScanLimiter()
+	n.comparator = comparison.New(comparison.Dependencies{
+		Logger: n.logger, Monitor: n.monitor, Storage: n.storage, Metrics: n.metrics, Reporter: n.reporter, ScanLimiter: scanLimiter,
+		Views: n.views, Calls: n.calls, Agreement: n.agreement,
+	})
+	n.dataServer = dataserver.New(dataserver.Dependencies{
+		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
+		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper,
+	})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -76,7 +88,9 @@ func (n *node) setUpFeatures() {
 	n.addRoutes(n.agreement.ListRoutes()...)
 	n.addRoutes(n.coordinator.ListRoutes()...)
 	n.addTask(n.replicas.RetryDeletions)
-	n.setUpBackup()
+	n.addRoutes(admin.NewDataRoutes(n.dataServer)...)
+	n.addTask(n.comparator.RunComparisons)
+	n.addTask(n.dataServer.CheckUnknownRestores)
 	n.setUpMonitoring()
 	redundancy.RegisterMethods(n.calls, n.reporter)
 	n.addRoutes(n.stopChecker.ListRoutes()...)

@@ -1,7 +1,6 @@
-package node
+package dataserver
 
 import (
-	"context"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -112,43 +111,4 @@ func (f keepAliveFilter) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	return f.output.Write(data)
-}
-
-// A scanned row costs its size plus scanRowCost. See journal/design/data-transfers.md for the rate.
-const (
-	scanRowCost       = 128
-	scanCostPerSecond = 256 << 20
-	// scanSliceCost is the work between two waits for the limiter, well under a millisecond.
-	scanSliceCost = 256 << 10
-)
-
-// scanPacer charges the rows of one scan to a node's limiter.
-type scanPacer struct {
-	limiter *rate.Limiter
-	speed   float64
-	// sendKeepAlive tells the requester that the scan continues.
-	sendKeepAlive func() error
-	pendingCost   int
-}
-
-func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
-	if p.pendingCost += size + scanRowCost; p.pendingCost < scanSliceCost {
-		return nil
-	}
-	cost := int(float64(p.pendingCost) / p.speed)
-	p.pendingCost = 0
-	if err := p.sendKeepAlive(); err != nil {
-		return err
-	}
-	return waitForCost(ctx, p.limiter, cost)
-}
-
-// waitForCost waits until limiter admits cost, which may exceed its burst.
-func waitForCost(ctx context.Context, limiter *rate.Limiter, cost int) error {
-	for ; cost > 0; cost -= limiter.Burst() {
-		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,4 +1,5 @@
-package node
+// Package comparison compares the digests of a partition's replicas, and halts those whose rows may be wrong.
+package comparison
 
 import (
 	"context"
@@ -6,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -18,14 +20,20 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/metrics"
+	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/backup/pacing"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -35,7 +43,7 @@ const (
 	methodHaltReplica      rpc.Method = "halt-replica"
 	methodRecordHalts      rpc.Method = "record-halts"
 
-	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
+	// A partition's coordinator compares rows of comparisonCost, as a pacing.ScanPacer counts it, and then
 	// pauses for comparisonInterval. That is about 80,000 small rows.
 	comparisonInterval = 10 * time.Second
 	comparisonCost     = 20 << 20
@@ -48,14 +56,6 @@ const (
 	// maxVerifyAttempts bounds the comparisons of a partition whose epoch ends before that position.
 	maxVerifyAttempts = 5
 )
-
-// comparator compares the digests of replicas, on request and in the background.
-type comparator struct {
-	node                    *node
-	scanLimiter             *rate.Limiter
-	comparisons, mismatches prometheus.Counter
-	lastComparisonTime      prometheus.Gauge
-}
 
 // comparisonRecord goes to every replica, so that any can report the status or continue as coordinator.
 type comparisonRecord struct {
@@ -87,62 +87,92 @@ type digestAnswer struct {
 	IsPassed bool   `json:"is_passed,omitempty"`
 }
 
+// Dependencies are the parts of a node that the Comparator uses.
+type Dependencies struct {
+	Logger      *slog.Logger
+	Monitor     *clock.Monitor
+	Storage     *datadir.Directory
+	Metrics     *metrics.Registry
+	Reporter    *report.Reporter
+	ScanLimiter *rate.Limiter
+	Views       *view.Holder
+	Calls       *rpc.Endpoint
+	Agreement   *agreement.Service
+}
+
+// Comparator runs the comparisons of one node, on request and in the background.
+type Comparator struct {
+	Dependencies
+	comparisons, mismatches prometheus.Counter
+	lastComparisonTime      prometheus.Gauge
+	// records maps a partition to its last comparisonRecord.
+	records sync.Map
+	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
+	haltedSites sync.Map
+}
+
+// New returns the Comparator of a node, and registers its call methods.
+func New(dependencies Dependencies) *Comparator {
+	c := &Comparator{Dependencies: dependencies}
+	c.registerMetrics()
+	c.registerMethods()
+	return c
+}
+
 // hasPassedPosition reports whether a replica was beyond the query's position, as after the end of its epoch.
 func hasPassedPosition(answers []digestAnswer) bool {
 	return slices.ContainsFunc(answers, func(answer digestAnswer) bool { return answer.IsPassed })
 }
 
-func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
-	factory := promauto.With(n.metrics)
-	c := &comparator{
-		node:        n,
-		scanLimiter: scanLimiter,
-		comparisons: factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_comparisons_total",
-			Help: "Background comparisons that this node coordinated and a majority of replicas answered."}),
-		mismatches: factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_mismatches_total",
-			Help: "Background comparisons that this node coordinated and in which replicas differed."}),
-		lastComparisonTime: factory.NewGauge(prometheus.GaugeOpts{Name: "onetrip_digest_last_comparison_timestamp_seconds",
-			Help: "Time of the last background comparison of a partition on this node, or 0."}),
-	}
-	rpc.AddStreamMethod(n.calls, methodComputeDigest, c.sendDigest)
-	rpc.AddMethod(n.calls, methodRecordComparison, func(_ context.Context, record comparisonRecord) (struct{}, error) {
-		n.comparisons.Store(record.Partition, record)
+func (c *Comparator) registerMethods() {
+	rpc.AddStreamMethod(c.Calls, methodComputeDigest, c.sendDigest)
+	rpc.AddMethod(c.Calls, methodRecordComparison, func(_ context.Context, record comparisonRecord) (struct{}, error) {
+		c.records.Store(record.Partition, record)
 		c.lastComparisonTime.Set(float64(record.Status.LastComparisonTime.Unix()))
 		return struct{}{}, nil
 	})
-	rpc.AddMethod(n.calls, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
-		local, err := n.views.FindLocalPartition(id)
+	rpc.AddMethod(c.Calls, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+		local, err := c.Views.FindLocalPartition(id)
 		if err == nil {
-			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.MarkWrongRows(id))
+			err = errors.Join(local.HaltForWrongRows(ctx), c.Storage.MarkWrongRows(id))
 		}
 		return struct{}{}, err
 	})
-	rpc.AddMethod(n.calls, methodRecordHalts, func(_ context.Context, record haltRecord) (struct{}, error) {
-		n.haltedSites.Store(record.Partition, record.Sites)
+	rpc.AddMethod(c.Calls, methodRecordHalts, func(_ context.Context, record haltRecord) (struct{}, error) {
+		c.haltedSites.Store(record.Partition, record.Sites)
 		return struct{}{}, nil
 	})
-	n.addTask(c.runComparisons)
 }
 
-// getComparisonStatus returns the state of the background comparison of a partition on this node.
+func (c *Comparator) registerMetrics() {
+	factory := promauto.With(c.Metrics)
+	c.comparisons = factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_comparisons_total",
+		Help: "Background comparisons that this node coordinated and a majority of replicas answered."})
+	c.mismatches = factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_mismatches_total",
+		Help: "Background comparisons that this node coordinated and in which replicas differed."})
+	c.lastComparisonTime = factory.NewGauge(prometheus.GaugeOpts{Name: "onetrip_digest_last_comparison_timestamp_seconds",
+		Help: "Time of the last background comparison of a partition on this node, or 0."})
+}
+
+// GetComparisonStatus returns the state of the background comparison of a partition on this node.
 // A replica that serves also lists the halted ones as differing. Any other reports its own cause.
-func (n *node) getComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
-	status, local := n.getComparisonRecord(id).Status, n.views.GetPartitions()[id]
-	if halted, exists := n.haltedSites.Load(id); exists && local != nil && local.IsServing() {
+func (c *Comparator) GetComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
+	status, local := c.getComparisonRecord(id).Status, c.Views.GetPartitions()[id]
+	if halted, exists := c.haltedSites.Load(id); exists && local != nil && local.IsServing() {
 		status.DifferingSites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.DifferingSites, halted.([]string)))))
 	}
 	return status
 }
 
-func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
-	stored, _ := n.comparisons.LoadOrStore(id, comparisonRecord{Partition: id})
+func (c *Comparator) getComparisonRecord(id placement.PartitionID) comparisonRecord {
+	stored, _ := c.records.LoadOrStore(id, comparisonRecord{Partition: id})
 	return stored.(comparisonRecord)
 }
 
 // sendDigest answers with JSON. During a long scan it sends white space, which keeps the stream open.
-func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
+func (c *Comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
 	var answer digestAnswer
-	local, err := c.node.views.FindLocalPartition(query.Partition)
+	local, err := c.Views.FindLocalPartition(query.Partition)
 	waitContext, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
 	if err == nil && local.GetStatus().IsHalted { // It takes no data, so it would never reach the position.
@@ -152,11 +182,11 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 		err = local.EvictCachedRows(waitContext)
 	}
 	if err == nil {
-		pacer := scanPacer{limiter: c.scanLimiter, speed: query.Speed, sendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
+		pacer := pacing.ScanPacer{Limiter: c.ScanLimiter, Speed: query.Speed, SendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
 		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *statemachine.Snapshot) (err error) {
 			cost := 0
 			digest, nextKey := snapshot.ComputeRangeDigest(query.From, func(size int) bool {
-				cost, err = cost+size+scanRowCost, pacer.chargeRow(ctx, size)
+				cost, err = cost+size+pacing.ScanRowCost, pacer.ChargeRow(ctx, size)
 				return err == nil && (query.MaxCost == 0 || cost <= query.MaxCost)
 			})
 			answer.Digest, answer.KeyCount, answer.NextKey = fmt.Sprintf("%016x", digest), snapshot.GetKeyCount(), nextKey
@@ -188,11 +218,11 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 }
 
 // requestDigest returns the answer of one replica, or one whose Error is the cause of the failure.
-func (n *node) requestDigest(ctx context.Context, target config.NodeID, query digestQuery) (answer digestAnswer) {
-	connection, err := n.calls.OpenStream(ctx, target, methodComputeDigest, query)
+func (c *Comparator) requestDigest(ctx context.Context, target config.NodeID, query digestQuery) (answer digestAnswer) {
+	connection, err := c.Calls.OpenStream(ctx, target, methodComputeDigest, query)
 	if err == nil {
 		if err = json.NewDecoder(idleTimeoutReader{connection, partition.GetProgressCallback(ctx)}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
-			err = fmt.Errorf("node %s sent nothing for %v", n.views.GetCluster().Nodes[target].Name, transport.StreamIdleTimeout)
+			err = fmt.Errorf("node %s sent nothing for %v", c.Views.GetCluster().Nodes[target].Name, transport.StreamIdleTimeout)
 		}
 	}
 	if err != nil {
@@ -203,15 +233,15 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 
 // queryDigests sends query to every replica, for a position shortly after now. The answers are by site.
 // It halts the replicas whose rows may be wrong, and tells the others. The next comparison repeats a call that fails.
-func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Position) (admin.PartitionDigests, []digestAnswer) {
+func (c *Comparator) queryDigests(ctx context.Context, query digestQuery, now order.Position) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sites := n.views.GetCluster().Sites
-	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(n.calls.GetDialTimeout() + positionMargin)}
+	sites := c.Views.GetCluster().Sites
+	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(c.Calls.GetDialTimeout() + positionMargin)}
 	answers := make([]digestAnswer, len(sites))
-	targets := n.views.GetPlacement().GetReplicaNodes(query.Partition)
+	targets := c.Views.GetPlacement().GetReplicaNodes(query.Partition)
 	copy(answers, rpc.MapConcurrently(targets, rpc.MaxConcurrentNodes, func(target config.NodeID) digestAnswer {
-		return n.requestDigest(ctx, target, query)
+		return c.requestDigest(ctx, target, query)
 	}))
 	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
 	for site, answer := range answers {
@@ -234,58 +264,58 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 			responders = append(responders, targets[site])
 		}
 	}
-	rpc.CallNodes[struct{}](context.WithoutCancel(ctx), n.calls, suspects, methodHaltReplica, query.Partition)
-	rpc.CallNodes[struct{}](ctx, n.calls, responders, methodRecordHalts, halts)
+	rpc.CallNodes[struct{}](context.WithoutCancel(ctx), c.Calls, suspects, methodHaltReplica, query.Partition)
+	rpc.CallNodes[struct{}](ctx, c.Calls, responders, methodRecordHalts, halts)
 	return digests, answers
 }
 
 // Verify compares all rows of each partition's replicas at one position. It omits a partition whose deletion prevented that.
-func (n *node) Verify(ctx context.Context) admin.Verification {
-	ids := n.views.GetPlacement().GetPartitionIDs()
+func (c *Comparator) Verify(ctx context.Context) admin.Verification {
+	ids := c.Views.GetPlacement().GetPartitionIDs()
 	results := rpc.MapConcurrently(ids, rpc.MaxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
-		return n.verifyPartition(ctx, id)
+		return c.verifyPartition(ctx, id)
 	})
 	return admin.Verification{Partitions: slices.DeleteFunc(results, func(digests admin.PartitionDigests) bool {
 		_, differingSites, hasMajority := digests.CompareReplicas()
-		return len(differingSites) == 0 && !hasMajority && n.agreement.IsPartitionDeleted(ctx, placement.PartitionID(digests.ID))
+		return len(differingSites) == 0 && !hasMajority && c.Agreement.IsPartitionDeleted(ctx, placement.PartitionID(digests.ID))
 	})}
 }
 
-func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
+func (c *Comparator) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
 	for attempt := 1; ; attempt++ {
-		status := n.reporter.GetPartitionStatus(ctx, id)
-		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, order.Position{Epoch: status.Epoch, Timestamp: status.ProtocolTime})
+		status := c.Reporter.GetPartitionStatus(ctx, id)
+		digests, answers := c.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, order.Position{Epoch: status.Epoch, Timestamp: status.ProtocolTime})
 		if attempt == maxVerifyAttempts || !hasPassedPosition(answers) {
 			return digests
 		}
 	}
 }
 
-// runComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
-func (c *comparator) runComparisons(ctx context.Context) {
+// RunComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
+func (c *Comparator) RunComparisons(ctx context.Context) {
 	watchdogs := map[*partition.Partition]*partition.Watchdog{}
 	// The random delay keeps nodes that start together from scanning together.
 	for delay := comparisonInterval/2 + rand.N(comparisonInterval); timer.SleepFor(ctx, delay) == nil; delay = comparisonInterval {
 		var comparisons sync.WaitGroup
 		previous := watchdogs
 		watchdogs = map[*partition.Partition]*partition.Watchdog{}
-		for id, local := range c.node.views.GetPartitions() {
+		for id, local := range c.Views.GetPartitions() {
 			watchdog := previous[local]
 			if watchdog == nil {
 				watchdog = local.StartWatchdog("comparison", comparisonTimeout) // It ends with the replica.
 			}
 			watchdogs[local] = watchdog
 			if status := local.GetStatus(); status.IsCoordinator {
-				comparisons.Go(func() { c.compareNextRows(ctx, c.node.getComparisonRecord(id), status.Configuration.Epoch, watchdog) })
+				comparisons.Go(func() { c.compareNextRows(ctx, c.getComparisonRecord(id), status.Configuration.Epoch, watchdog) })
 			}
 		}
 		comparisons.Wait()
 	}
 }
 
-func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch, watchdog *partition.Watchdog) {
+func (c *Comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch, watchdog *partition.Watchdog) {
 	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
-	digests, answers := c.node.queryDigests(partition.WithProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.node.monitor.Now()})
+	digests, answers := c.queryDigests(partition.WithProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.Monitor.Now()})
 	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
 	// The end of the epoch is no failure of the coordinator: each slot migration causes several.
 	watchdog.RecordAttempt(hasMajority || hasPassedPosition(answers))
@@ -295,7 +325,7 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 	c.comparisons.Inc()
 	if len(differingSites) > 0 {
 		c.mismatches.Inc()
-		c.node.logger.Error("replica digests differ", "partition", record.Partition, "differing_sites", differingSites, "position", digests.Position)
+		c.Logger.Error("replica digests differ", "partition", record.Partition, "differing_sites", differingSites, "position", digests.Position)
 		record.HasPassMismatch, record.Status.DifferingSites = true, differingSites
 	}
 	record.NextKey, record.Status.LastComparisonTime = answers[commonIndex].NextKey, time.Now()
@@ -306,5 +336,5 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 		record.HasPassMismatch, record.Status.LastPassTime = false, record.Status.LastComparisonTime
 	}
 	// The next record replaces a lost one.
-	rpc.CallNodes[struct{}](ctx, c.node.calls, c.node.views.ListReplicaNodes(record.Partition), methodRecordComparison, record)
+	rpc.CallNodes[struct{}](ctx, c.Calls, c.Views.ListReplicaNodes(record.Partition), methodRecordComparison, record)
 }

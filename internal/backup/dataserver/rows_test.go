@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"bytes"
@@ -9,16 +9,20 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/pacing"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -26,18 +30,9 @@ import (
 
 var everySlot = rowstream.SlotRange{LastSlot: slotmap.SlotCount - 1}
 
-// openDataServer returns the dataServer of a node that does not run.
-func openDataServer(t *testing.T) *dataServer {
-	n, err := openNode(Host{Memory: &diskproof.Memory{}}, configtest.NewCluster(t), 0, accessControl{}, slog.New(slog.DiscardHandler))
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, n.storage.OpenLog())
-	t.Cleanup(func() { testutil.RequireNoError(t, n.storage.Close()) })
-	return &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
-}
-
 func TestChunkBehindFailingWritesSendsNoKeepAlive(t *testing.T) {
-	server, pacer := openDataServer(t), newWritePacer()
-	server.writePacers.Store(server.node.findSlotOwner(0), pacer)
+	server, pacer := newIdleServer(t), newWritePacer()
+	server.writePacers.Store(server.findSlotOwner(0), pacer)
 	pacer.recordAnswer(time.Time{}, time.Now(), true)
 	testutil.RequireNoError(t, pacer.permit.Acquire(t.Context(), 1))
 
@@ -77,7 +72,7 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 	defer snapshot.Close()
 
 	var stream bytes.Buffer
-	testutil.RequireNoError(t, openDataServer(t).streamRows(t.Context(), snapshot, admin.RowRead{SlotRange: everySlot, Speed: 1}, &stream))
+	testutil.RequireNoError(t, newIdleServer(t).streamRows(t.Context(), snapshot, admin.RowRead{SlotRange: everySlot, Speed: 1}, &stream))
 	hasToken := false
 	_, err = rowstream.Read(&stream, func(row rowformat.Row) error {
 		hasToken = hasToken || bytes.HasSuffix(row.StorageKey, []byte("oversized"))
@@ -86,4 +81,18 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 	if err != nil || !hasToken {
 		t.Errorf("reading the stream returned %v, and hasToken is %t; expected no error and true", err, hasToken)
 	}
+}
+
+// newIdleServer returns the Server of a node that does not run, with a provisional membership.
+func newIdleServer(t *testing.T) *Server {
+	cluster, views := configtest.NewCluster(t), &view.Holder{}
+	layout := placement.New(cluster)
+	views.Store(&view.View{Membership: membership.New(cluster, 0), Cluster: cluster, Placement: layout})
+	links := transport.New(transport.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(func() { testutil.RequireNoError(t, links.Close()) })
+	monitor := clock.NewMonitor(links, cluster, 0, layout.GetPeers(0), nil)
+	return &Server{Dependencies: Dependencies{
+		Views: views, Monitor: monitor, ScanLimiter: pacing.NewScanLimiter(),
+		Router: router.New(router.Options{Cluster: cluster, Placement: layout, Transport: links, Monitor: monitor}),
+	}}
 }

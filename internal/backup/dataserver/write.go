@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"bytes"
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/pacing"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
@@ -41,9 +42,9 @@ type relayedChunk struct {
 
 // WriteRows implements admin.DataServer. It relays the chunk to this site's replica of its first slot, if
 // that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
-func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
-	if nodes := s.node.views.ListReplicaNodes(s.node.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
-		if connection, err := s.node.calls.OpenStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
+func (s *Server) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
+	if nodes := s.Views.ListReplicaNodes(s.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.Self {
+		if connection, err := s.Calls.OpenStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
 			if _, err = connection.Write(chunk); err == nil {
 				_, err = io.Copy(output, connection)
 			}
@@ -53,20 +54,20 @@ func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk 
 	return s.answerChunk(ctx, write, bytes.NewReader(chunk), output)
 }
 
-func (s *dataServer) receiveChunk(ctx context.Context, relayed relayedChunk, stream io.ReadWriter) error {
+func (s *Server) receiveChunk(ctx context.Context, relayed relayedChunk, stream io.ReadWriter) error {
 	return s.answerChunk(ctx, relayed.RowWrite, io.LimitReader(stream, relayed.ByteCount), stream)
 }
 
 // answerChunk stores a chunk, and writes keep-alive white space and then an admin.RowWriteResult to output.
-func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
-	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.node.views.GetCluster().TokenRetention))
+func (s *Server) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
+	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.Views.GetCluster().TokenRetention))
 	if err = cmp.Or(admin.ValidateSpeed(write.Speed), err); err != nil {
 		// A relay that fails leaves a truncated chunk, which the client may send again.
 		return json.NewEncoder(output).Encode(admin.RowWriteResult{Error: err.Error(), IsInvalid: !errors.Is(err, io.ErrUnexpectedEOF)})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stored, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(write.FirstSlot%slotmap.SlotCount), newWritePacer())
+	stored, _ := s.writePacers.LoadOrStore(s.findSlotOwner(write.FirstSlot%slotmap.SlotCount), newWritePacer())
 	pacer := stored.(*writePacer)
 	result, err := admin.RunWithKeepAlive(keepAliveFilter{pacer, output}, func() admin.RowWriteResult { return s.runOperations(ctx, pacer, operations, write.Speed) })
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chun
 }
 
 // WriteFence implements admin.DataServer. It has its own pacer, so that it does not wait for the chunks that it supersedes.
-func (s *dataServer) WriteFence(ctx context.Context, write admin.FenceWrite) (result admin.RowWriteResult, err error) {
+func (s *Server) WriteFence(ctx context.Context, write admin.FenceWrite) (result admin.RowWriteResult, err error) {
 	if write.Fence.Job == "" || len(write.Slots) > admin.MaxFencedSlots {
 		return result, fmt.Errorf("%w: a fence needs a job, and at most %d slots", admin.ErrInvalid, admin.MaxFencedSlots)
 	}
@@ -90,7 +91,7 @@ func (s *dataServer) WriteFence(ctx context.Context, write admin.FenceWrite) (re
 }
 
 // runOperations submits operations, and then again those that failed.
-func (s *dataServer) runOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) (result admin.RowWriteResult) {
+func (s *Server) runOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) (result admin.RowWriteResult) {
 	for retryDeadline := (time.Time{}); len(operations) > 0; {
 		replies, err := s.submitOperations(ctx, pacer, operations, speed)
 		var failed []command.Operation
@@ -114,7 +115,7 @@ func (s *dataServer) runOperations(ctx context.Context, pacer *writePacer, opera
 }
 
 // submitOperations returns the replies to operations, which it submits at the rate of pacer.
-func (s *dataServer) submitOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) ([][]byte, error) {
+func (s *Server) submitOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) ([][]byte, error) {
 	if err := pacer.permit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -127,14 +128,14 @@ func (s *dataServer) submitOperations(ctx context.Context, pacer *writePacer, op
 		operation.Keys = slices.Clone(operation.Keys) // The replica keeps and modifies them.
 		answers.Add(1)
 		// A random session number belongs to no client connection.
-		s.node.router.Submit(rand.Uint64(), operation, func(reply []byte) {
+		s.Router.Submit(rand.Uint64(), operation, func(reply []byte) {
 			pacer.recordAnswer(startTime, time.Now(), reply[0] == '-')
 			replies[index] = bytes.Clone(reply)
 			answers.Done()
 		})
 		pendingCost += writeByteCost*len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
 		if pendingCost >= writeBurstCost/2 || index == len(operations)-1 {
-			err, pendingCost = waitForCost(ctx, pacer.limiter, int(float64(pendingCost)/speed)), 0
+			err, pendingCost = pacing.WaitForCost(ctx, pacer.limiter, int(float64(pendingCost)/speed)), 0
 		}
 	}
 	pacer.permit.Release(1)

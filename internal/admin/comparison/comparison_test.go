@@ -1,4 +1,4 @@
-package node
+package comparison
 
 import (
 	"context"
@@ -20,10 +20,10 @@ func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 	cluster := configtest.NewCluster(t)
 	for isBlocked, expectedError := range map[bool]string{false: "", true: fmt.Sprintf("node %s sent nothing for 15s", cluster.Nodes[0].Name)} {
 		synctest.Test(t, func(t *testing.T) {
-			n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler)}
-			n.calls = rpc.New(rpc.Dependencies{Views: n.views, Logger: n.logger})
-			n.views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
-			rpc.AddStreamMethod(n.calls, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
+			c := &Comparator{Dependencies: Dependencies{Views: &view.Holder{}, Logger: slog.New(slog.DiscardHandler)}}
+			c.Calls = rpc.New(rpc.Dependencies{Views: c.Views, Logger: c.Logger})
+			c.Views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
+			rpc.AddStreamMethod(c.Calls, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
 				for range 600 {
 					time.Sleep(time.Second)
 					fmt.Fprintln(stream)
@@ -36,7 +36,7 @@ func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 			})
 			progressCount := 0
 			ctx := partition.WithProgressCallback(t.Context(), func() { progressCount++ })
-			if answer := n.requestDigest(ctx, n.self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
+			if answer := c.requestDigest(ctx, c.Calls.Self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
 				t.Errorf("the answer is %+v, expected the error %q", answer, expectedError)
 			}
 			if progressCount < 600 {

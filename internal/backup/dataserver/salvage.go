@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"cmp"
@@ -20,11 +20,11 @@ import (
 const methodInspectSurvivor rpc.Method = "inspect-survivor"
 
 // FindSurvivors implements admin.DataServer.
-func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
-	if s.node.views.GetMembership().Version == 0 { // The file's placement may omit replicas that have moved.
+func (s *Server) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
+	if s.Views.GetMembership().Version == 0 { // The file's placement may omit replicas that have moved.
 		return nil, fmt.Errorf("%w: the node has not learned the cluster's membership", admin.ErrUnavailable)
 	}
-	inspected := rpc.MapConcurrently(s.node.views.GetPlacement().GetPartitionIDs(), rpc.MaxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
+	inspected := rpc.MapConcurrently(s.Views.GetPlacement().GetPartitionIDs(), rpc.MaxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
 		return s.findSurvivor(ctx, id)
 	})
 	var survivors []admin.Survivor
@@ -44,13 +44,13 @@ type inspectedSurvivor struct {
 }
 
 // findSurvivor prefers this site among equally advanced replicas. It returns any node that is still opening its data instead.
-func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID) inspectedSurvivor {
-	best, targets := inspectedSurvivor{Survivor: admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}}, s.node.views.ListReplicaNodes(id)
-	v := s.node.views.Load()
+func (s *Server) findSurvivor(ctx context.Context, id placement.PartitionID) inspectedSurvivor {
+	best, targets := inspectedSurvivor{Survivor: admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}}, s.Views.ListReplicaNodes(id)
+	v := s.Views.Load()
 	if assignment := v.Membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
 		targets = append(targets, v.Placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
-	for _, outcome := range rpc.CallNodes[inspectedSurvivor](ctx, s.node.calls, targets, methodInspectSurvivor, id) {
+	for _, outcome := range rpc.CallNodes[inspectedSurvivor](ctx, s.Calls, targets, methodInspectSurvivor, id) {
 		if found := outcome.Result; outcome.Err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
 			best = found
 		}
@@ -58,19 +58,19 @@ func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID)
 	return best
 }
 
-func (s *dataServer) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
-	if found.IsOpening = s.node.replicas.IsOpeningReplicas(); !found.IsOpening {
+func (s *Server) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
+	if found.IsOpening = s.Replicas.IsOpeningReplicas(); !found.IsOpening {
 		err = s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) (err error) {
 			found.Survivor, err = s.describeCheckpoint(id, snapshot)
 			return err
 		})
 	}
-	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.node.views.GetCluster().Nodes[s.node.self].Name}
+	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.Views.GetCluster().Nodes[s.Self].Name}
 	return found, err
 }
 
 // useSalvagedSnapshot is useCurrentSnapshot without a quorum, so the snapshot may lack acknowledged writes.
-func (s *dataServer) useSalvagedSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+func (s *Server) useSalvagedSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
 	return s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) error {
 		survivor, err := s.describeCheckpoint(id, snapshot)
 		if err != nil {
@@ -80,21 +80,21 @@ func (s *dataServer) useSalvagedSnapshot(ctx context.Context, id placement.Parti
 	})
 }
 
-func (s *dataServer) useLastCheckpoint(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
-	if local := s.node.views.GetPartitions()[id]; local != nil {
+func (s *Server) useLastCheckpoint(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
+	if local := s.Views.GetPartitions()[id]; local != nil {
 		return local.UseSnapshot(ctx, order.Position{}, use)
 	}
-	return s.node.replicas.UseStoppedStore(id, use)
+	return s.Replicas.UseStoppedStore(id, use)
 }
 
 // describeCheckpoint sets all fields but ReplicaName. During a restore it lists no slot, since any may lack rows.
-func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *statemachine.Snapshot) (admin.Survivor, error) {
+func (s *Server) describeCheckpoint(id placement.PartitionID, snapshot *statemachine.Snapshot) (admin.Survivor, error) {
 	checkpoint := snapshot.GetCheckpoint()
 	survivor := admin.Survivor{Position: checkpoint.Position, KeyCount: snapshot.GetKeyCount()}
 	if checkpoint.Position == (order.Position{}) {
 		return survivor, datadir.ErrNoData
 	}
-	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.node.views.GetCluster().Sites))
+	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.Views.GetCluster().Sites))
 	if err != nil {
 		return survivor, err
 	}
@@ -102,7 +102,7 @@ func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *stat
 		survivor.CompleteTime = time.Unix(0, int64(summary.CompleteTime)).UTC()
 	}
 	latest := &replica.Configuration{} // The log, if there is one, can be ahead of the checkpoint.
-	if local := s.node.views.GetPartitions()[id]; local != nil {
+	if local := s.Views.GetPartitions()[id]; local != nil {
 		latest = cmp.Or(local.GetStatus().Configuration, latest)
 	}
 	switch ownership := cmp.Or(summary.Ownership, latest.Ownership); {

@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"context"
@@ -21,11 +21,11 @@ func isRestoreUnknown(local *partition.Partition) bool {
 	return configuration == nil || configuration.IsRestoreUnknown()
 }
 
-// checkUnknownRestores returns once the restore phase of every local replica is known, or ctx has ended.
-func (s *dataServer) checkUnknownRestores(ctx context.Context) {
+// CheckUnknownRestores returns once the restore phase of every local replica is known, or ctx has ended.
+func (s *Server) CheckUnknownRestores(ctx context.Context) {
 	_ = timer.PollUntil(ctx, restoreCheckInterval, func() (isDone bool, _ error) {
-		isDone = s.node.views.GetMembership().Version > 0 && !s.node.replicas.IsOpeningReplicas()
-		for id, local := range s.node.views.GetPartitions() {
+		isDone = s.Views.GetMembership().Version > 0 && !s.Replicas.IsOpeningReplicas()
+		for id, local := range s.Views.GetPartitions() {
 			if isRestoreUnknown(local) && (!local.IsServing() || s.resolveUnknownRestore(ctx, id) != nil) {
 				isDone = false
 			}
@@ -35,7 +35,7 @@ func (s *dataServer) checkUnknownRestores(ctx context.Context) {
 }
 
 // resolveUnknownRestore sets the restore phase of a partition from the record of the cluster's last restore.
-func (s *dataServer) resolveUnknownRestore(ctx context.Context, id placement.PartitionID) error {
+func (s *Server) resolveUnknownRestore(ctx context.Context, id placement.PartitionID) error {
 	var job struct {
 		IsFinished bool `json:"is_finished"`
 		Progress   struct {
@@ -50,12 +50,12 @@ func (s *dataServer) resolveUnknownRestore(ctx context.Context, id placement.Par
 		return err
 	}
 	if state == nil || job.IsFinished || job.Progress.IsLoaded {
-		_, err = slotowner.CallMethod[struct{}](ctx, s.node.calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id})
+		_, err = slotowner.CallMethod[struct{}](ctx, s.Calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id})
 		return err
 	}
 	phase, err := s.RaiseRestorePhase(ctx, firstRestoringPhase)
 	if err == nil && phase.IsRestoring() {
-		s.node.logger.Error("clients are refused, because an earlier release left a restore unfinished; " + admin.AbandonedRestoreRemedy)
+		s.Logger.Error("clients are refused, because an earlier release left a restore unfinished; " + admin.AbandonedRestoreRemedy)
 	}
 	return err
 }

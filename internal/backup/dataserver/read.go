@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/pacing"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -46,8 +47,8 @@ type replicaRowRead struct {
 
 // useCurrentSnapshot calls use with a snapshot of a local replica, and the slots for which it has every write that
 // was acknowledged before this call.
-func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
-	local := s.node.views.GetPartitions()[id]
+func (s *Server) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+	local := s.Views.GetPartitions()[id]
 	if local == nil || !local.IsServing() {
 		return view.ErrNotServing
 	}
@@ -61,7 +62,7 @@ func checkOwnership(owned slotmap.Table, slot uint16) error {
 	return nil
 }
 
-func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
+func (s *Server) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
 	err = s.useCurrentSnapshot(ctx, query.Partition, func(snapshot *statemachine.Snapshot, owned slotmap.Table) (err error) {
 		if summary.KeyCount = snapshot.GetKeyCount(); query.JobName == "" {
 			return nil
@@ -77,37 +78,37 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 }
 
 // CountKeys implements admin.DataServer.
-func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
+func (s *Server) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 	var keyCount atomic.Int64
-	err := s.node.calls.ForEachPartition(func(id placement.PartitionID) error {
-		summary, err := rpc.CallPartition[snapshotSummary](ctx, s.node.calls, id, methodInspectSnapshot, snapshotQuery{Partition: id})
+	err := s.Calls.ForEachPartition(func(id placement.PartitionID) error {
+		summary, err := rpc.CallPartition[snapshotSummary](ctx, s.Calls, id, methodInspectSnapshot, snapshotQuery{Partition: id})
 		keyCount.Add(summary.KeyCount)
 		return err
 	})
 	return keyCount.Load(), err
 }
 
-func (s *dataServer) inspectJobSlot(ctx context.Context, query snapshotQuery) (snapshotSummary, error) {
-	return trySlotOwner(ctx, s.node, rowformat.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
+func (s *Server) inspectJobSlot(ctx context.Context, query snapshotQuery) (snapshotSummary, error) {
+	return trySlotOwner(ctx, s, rowformat.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
 		query.Partition = id
-		return rpc.CallPartition[snapshotSummary](ctx, s.node.calls, id, methodInspectSnapshot, query)
+		return rpc.CallPartition[snapshotSummary](ctx, s.Calls, id, methodInspectSnapshot, query)
 	})
 }
 
 // GetJobState implements admin.DataServer.
-func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, error) {
+func (s *Server) GetJobState(ctx context.Context, name string) ([]byte, error) {
 	summary, err := s.inspectJobSlot(ctx, snapshotQuery{JobName: name})
 	return summary.JobState, err
 }
 
 // ListJobStates implements admin.DataServer.
-func (s *dataServer) ListJobStates(ctx context.Context, prefix string) ([][]byte, error) {
+func (s *Server) ListJobStates(ctx context.Context, prefix string) ([][]byte, error) {
 	summary, err := s.inspectJobSlot(ctx, snapshotQuery{JobName: prefix, IsJobPrefix: true})
 	return summary.JobStates, err
 }
 
 // OpenRows implements admin.DataServer. The result can be read until ctx ends.
-func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, error) {
+func (s *Server) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, error) {
 	if read.FirstSlot > read.LastSlot || read.LastSlot >= slotmap.SlotCount {
 		return nil, fmt.Errorf("%w: slots %d to %d are not a range below %d", admin.ErrInvalid, read.FirstSlot, read.LastSlot, slotmap.SlotCount)
 	}
@@ -115,23 +116,23 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		return nil, err
 	}
 	openAtReplica := func(id placement.PartitionID, target config.NodeID) (io.Reader, error) {
-		_, stream, err := rpc.StartCall[struct{}](ctx, s.node.calls, target, methodReadRows, replicaRowRead{read, id})
+		_, stream, err := rpc.StartCall[struct{}](ctx, s.Calls, target, methodReadRows, replicaRowRead{read, id})
 		return stream, err
 	}
 	if read.Survivor != nil {
-		target, err := s.node.views.GetCluster().FindNode(read.Survivor.Node)
+		target, err := s.Views.GetCluster().FindNode(read.Survivor.Node)
 		if err != nil {
 			return nil, err
 		}
 		return openAtReplica(read.Survivor.Partition, target)
 	}
-	return trySlotOwner(ctx, s.node, read.FirstSlot, func(id placement.PartitionID) (io.Reader, error) {
-		return rpc.TryReplicas(s.node.calls, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
+	return trySlotOwner(ctx, s, read.FirstSlot, func(id placement.PartitionID) (io.Reader, error) {
+		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
 	})
 }
 
 // sendRows writes a callResponse and, unless that is a refusal, a row stream.
-func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
+func (s *Server) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
 	var streamErr error
 	useSnapshot := s.useCurrentSnapshot
 	if read.Survivor != nil {
@@ -157,14 +158,14 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 	return streamErr
 }
 
-func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
-	now, measureAge, unixOffset := s.node.monitor.ReadInterval(), s.node.monitor.SnapshotAges(), s.node.monitor.GetMaxUnixOffset()
+func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
+	now, measureAge, unixOffset := s.Monitor.ReadInterval(), s.Monitor.SnapshotAges(), s.Monitor.GetMaxUnixOffset()
 	header := rowstream.Header{SlotRange: read.SlotRange}
 	if now.Earliest != 0 {
 		header.ClockMilliseconds = time.Duration(now.Earliest.Add(unixOffset)).Milliseconds()
 	}
 	writer := rowstream.NewWriter(output, header)
-	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
+	pacer := pacing.ScanPacer{Limiter: s.ScanLimiter, Speed: read.Speed, SendKeepAlive: writer.SendKeepAlive}
 	rowformat.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row rowformat.Row) bool {
 		if read.IsKeysOnly {
 			row = row.OmitEndedRefunds(snapshot, now.Earliest)
@@ -173,7 +174,7 @@ func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snap
 			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).AdvanceProvisionalStarts(measureAge).ConvertToUnixTime(unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
 		}
 		if err == nil {
-			err = pacer.chargeRow(ctx, row.GetSize())
+			err = pacer.ChargeRow(ctx, row.GetSize())
 		}
 		return err == nil
 	})

@@ -1,4 +1,4 @@
-package node
+package dataserver
 
 import (
 	"context"
@@ -28,11 +28,11 @@ func findHighestPhase(owners slotowner.Owners) (phase slotmap.RestorePhase) {
 }
 
 // InitializeForRestore implements admin.DataServer.
-func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if err := s.node.bootstrapper.BootstrapCluster(ctx, firstRestoringPhase); err != nil {
+func (s *Server) InitializeForRestore(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if err := s.Bootstrapper.BootstrapCluster(ctx, firstRestoringPhase); err != nil {
 		return none, err
 	}
-	owners, err := s.node.slotOwners.GetSlotOwners(ctx)
+	owners, err := s.SlotOwners.GetSlotOwners(ctx)
 	for id, ownership := range owners {
 		if ownership.RestorePhase == 0 {
 			return none, fmt.Errorf("%w: an earlier init has founded partition %d, which serves clients until the restore starts", admin.ErrInitialized, id)
@@ -42,27 +42,27 @@ func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none
 }
 
 // GetRestorePhase implements admin.DataServer.
-func (s *dataServer) GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error) {
-	owners, err := s.node.slotOwners.GetSlotOwners(ctx)
+func (s *Server) GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error) {
+	owners, err := s.SlotOwners.GetSlotOwners(ctx)
 	return findHighestPhase(owners), err
 }
 
 // RaiseRestorePhase implements admin.DataServer. A restoring partition fences no slot, so once the
 // owners of all slots are restoring, no slot can reach a partition that is not.
-func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error) {
-	before, err := s.node.slotOwners.GetSlotOwners(ctx)
+func (s *Server) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error) {
+	before, err := s.SlotOwners.GetSlotOwners(ctx)
 	if err != nil {
 		return 0, err
 	}
 	phase = max(phase, findHighestPhase(before))
 	err = rpc.RunForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
-		_, err := slotowner.CallMethod[struct{}](ctx, s.node.calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id, RestorePhase: phase})
+		_, err := slotowner.CallMethod[struct{}](ctx, s.Calls, methodRaiseRestorePhase, slotowner.Arguments{Partition: id, RestorePhase: phase})
 		return err
 	})
 	if err != nil {
 		return 0, err
 	}
-	after, err := s.node.slotOwners.GetSlotOwners(ctx)
+	after, err := s.SlotOwners.GetSlotOwners(ctx)
 	for _, run := range after.MergeTables() {
 		if before[run.Owner] == nil {
 			return 0, fmt.Errorf("%w: slot %d %w", admin.ErrUnavailable, run.First, rpc.ErrSlotMoving)

@@ -1,0 +1,104 @@
+// Package dataserver is the node's side of backup, salvage, restore, export and import.
+package dataserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/migrator"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
+	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+)
+
+// slotMoveTimeout bounds the wait for a slot that no partition reports as its own.
+const slotMoveTimeout = 10 * time.Second
+
+// Dependencies are the parts of a node that the Server uses.
+type Dependencies struct {
+	Self         config.NodeID
+	Logger       *slog.Logger
+	Monitor      *clock.Monitor
+	Router       *router.Router
+	ScanLimiter  *rate.Limiter
+	Views        *view.Holder
+	Calls        *rpc.Endpoint
+	Replicas     *replicaset.Set
+	SlotOwners   *slotowner.Reader
+	Bootstrapper *bootstrap.Service
+}
+
+// Server implements admin.DataServer.
+type Server struct {
+	Dependencies
+	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
+	writePacers sync.Map
+}
+
+// New returns the Server of a node, and registers its call methods.
+func New(dependencies Dependencies) *Server {
+	s := &Server{Dependencies: dependencies}
+	s.registerMethods()
+	return s
+}
+
+func (s *Server) registerMethods() {
+	rpc.AddMethod(s.Calls, methodInspectSnapshot, s.inspectSnapshot)
+	rpc.AddMethod(s.Calls, methodInspectSurvivor, s.inspectSurvivor)
+	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
+	rpc.AddStreamMethod(s.Calls, methodWriteRows, s.receiveChunk)
+	slotowner.AddMethod(s.Calls, methodRaiseRestorePhase, serveRaiseRestorePhase)
+}
+
+// GetTarget implements admin.DataServer.
+func (s *Server) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
+	current, cluster := s.Views.GetPlacement(), s.Views.GetCluster()
+	now := s.Monitor.ReadInterval()
+	target := admin.DataTarget{
+		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.Views.FormatBootstrap(),
+		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
+	}
+	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.Monitor.Now()).Add(now.UnixOffset))), max(now.Latest.Sub(now.Earliest), 0)
+	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
+		for _, site := range s.Views.ListSites() {
+			if members := current.GetSiteNodes(site); index < len(members) {
+				target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[members[index]].AdminAddress)
+			}
+		}
+	}
+	return target, nil
+}
+
+// findSlotOwner returns the partition that owns slot as far as this node knows.
+func (s *Server) findSlotOwner(slot uint16) placement.PartitionID {
+	return s.Router.GetSlotTable().FindRun(slot).Owner
+}
+
+// trySlotOwner calls attempt with the owner of slot. While that fails because the slot is moving or the hint
+// is outdated, it reads the owners and repeats the call, for up to slotMoveTimeout.
+func trySlotOwner[Result any](ctx context.Context, s *Server, slot uint16, attempt func(placement.PartitionID) (Result, error)) (Result, error) {
+	for deadline := time.Now().Add(slotMoveTimeout); ; {
+		id := s.findSlotOwner(slot)
+		result, err := attempt(id)
+		isMoving := errors.Is(err, rpc.ErrSlotMoving) || err != nil && !s.Views.GetPlacement().HasPartition(id)
+		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, migrator.RetryDelay) != nil {
+			return result, err
+		}
+		owners, _ := s.SlotOwners.GetSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
+		s.Router.LearnSlots(owners.MergeTables())
+	}
+}
