@@ -15,6 +15,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/comparison"
+	"github.com/vurelia/onetrip/internal/admin/disktrust"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
@@ -76,6 +77,7 @@ type node struct {
 	coordinator     *reconfiguration.Coordinator
 	comparator      *comparison.Comparator
 	dataServer      *dataserver.Server
+	diskTrust       *disktrust.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

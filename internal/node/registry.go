@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/admin/comparison"
+	"github.com/vurelia/onetrip/internal/admin/disktrust"
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/backup/dataserver"
@@ -77,6 +78,9 @@ func (n *node) createFeatures() {
 		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
 		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper,
 	})
+	n.diskTrust = disktrust.New(disktrust.Dependencies{
+		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Replicas: n.replicas, Agreement: n.agreement,
+	})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -94,7 +98,8 @@ func (n *node) setUpFeatures() {
 	n.setUpMonitoring()
 	redundancy.RegisterMethods(n.calls, n.reporter)
 	n.addRoutes(n.stopChecker.ListRoutes()...)
-	n.setUpDiskTrust()
+	n.addRoutes(n.diskTrust.ListRoutes()...)
+	n.addTask(n.diskTrust.UnmarkCaughtUpCopy)
 	n.addRoutes(n.clockSteps.ListRoutes()...)
 	n.addTask(n.clockSteps.RecordClockSteps)
 }
