@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -41,7 +42,7 @@ func startNodes(t *testing.T, faultyMethod rpc.Method, faultyHandler rpc.Handler
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for index := range nodes {
-		n, err := openNode(Host{}, cluster, config.NodeID(index), accessControl{}, slog.New(slog.DiscardHandler))
+		n, err := openNode(Host{}, cluster, config.NodeID(index), accesscontrol.Credentials{}, slog.New(slog.DiscardHandler))
 		testutil.RequireNoError(t, err)
 		handler := n.calls.Handlers[faultyMethod]
 		n.calls.Handlers[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/disktrust"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/admin/schemeswitch"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/backup/dataserver"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
@@ -34,6 +35,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
+	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/rpc"
@@ -50,7 +52,7 @@ type node struct {
 	vote            *agreement.StoredVote
 	self            config.NodeID
 	host            Host
-	access          accessControl
+	access          accesscontrol.Credentials
 	logger          *slog.Logger
 	injector        *linkfault.Injector
 	transport       *transport.Transport
@@ -78,13 +80,14 @@ type node struct {
 	comparator      *comparison.Comparator
 	dataServer      *dataserver.Server
 	diskTrust       *disktrust.Service
+	schemeSwitch    *schemeswitch.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
 // process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
 func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	own := cluster.Nodes[self]
-	access, err := loadAccessControl(cluster, own.Name)
+	access, err := accesscontrol.LoadCredentials(cluster, own.Name)
 	if err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 }
 
 // openNode returns a node that is ready for serveListeners.
-func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
+func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
@@ -140,7 +143,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		return err
 	}
 	n.transport = transport.New(transport.Options{
-		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity, DialAddress: n.host.Dial,
+		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.Identity, DialAddress: n.host.Dial,
 	})
 	n.transport.SetBootstrap(transport.BootstrapID(current.Bootstrap))
 	n.calls = rpc.New(rpc.Dependencies{Self: n.self, Logger: n.logger, Transport: n.transport, Views: n.views})
@@ -161,7 +164,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
+		TLS: n.access.ServerTLS, Users: n.access.Users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 		GetStatistics: n.getStatistics,
 	})
 	return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/comparison"
 	"github.com/vurelia/onetrip/internal/admin/disktrust"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/admin/schemeswitch"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/backup/dataserver"
 	"github.com/vurelia/onetrip/internal/backup/pacing"
@@ -81,12 +82,12 @@ func (n *node) createFeatures() {
 	n.diskTrust = disktrust.New(disktrust.Dependencies{
 		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Replicas: n.replicas, Agreement: n.agreement,
 	})
+	n.schemeSwitch = schemeswitch.New(schemeswitch.Dependencies{Views: n.views, Calls: n.calls, Agreement: n.agreement})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
 func (n *node) setUpFeatures() {
-	n.setUpAdminCalls()
-	n.setUpSecurity()
+	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger)...)
 	n.addRoutes(n.rebalancer.ListRoutes()...)
 	n.addTask(n.serveShardAddress)
 	n.addRoutes(n.agreement.ListRoutes()...)

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -54,7 +55,7 @@ func TestAdoptionUsesNoStoreWhileReplicasOpen(t *testing.T) {
 
 // openIdleNode returns a node that does not serve. The caller opens its log.
 func openIdleNode(t *testing.T, cluster *config.Cluster) *node {
-	n, err := openNode(Host{Memory: &diskproof.Memory{}}, cluster, 0, accessControl{}, slog.New(slog.DiscardHandler))
+	n, err := openNode(Host{Memory: &diskproof.Memory{}}, cluster, 0, accesscontrol.Credentials{}, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, n.storage.Close()) })
 	return n

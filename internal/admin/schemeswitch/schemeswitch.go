@@ -1,4 +1,5 @@
-package node
+// Package schemeswitch sets the scheme policy of every partition.
+package schemeswitch
 
 import (
 	"context"
@@ -7,14 +8,14 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
-
-// This file implements the operations of admin.Node that change a setting.
 
 const methodSetPolicy rpc.Method = "set-policy"
 
@@ -23,24 +24,43 @@ type policyArguments struct {
 	Policy    string                `json:"policy"`
 }
 
+// Dependencies are the parts of a node that the Service uses.
+type Dependencies struct {
+	Views     *view.Holder
+	Calls     *rpc.Endpoint
+	Agreement *agreement.Service
+}
+
+// Service starts and serves changes of the policy at one node.
+type Service struct {
+	Dependencies
+}
+
+// New returns the Service of a node, and registers its call method.
+func New(dependencies Dependencies) *Service {
+	s := &Service{Dependencies: dependencies}
+	rpc.AddMethod(s.Calls, methodSetPolicy, s.serveSetPolicy)
+	return s
+}
+
 // SetScheme switches every partition to the named policy.
-func (n *node) SetScheme(ctx context.Context, name string) error {
+func (s *Service) SetScheme(ctx context.Context, name string) error {
 	if err := synthesis.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
 	setPolicy := func(id placement.PartitionID) error {
-		_, err := rpc.CallPartition[struct{}](ctx, n.calls, id, methodSetPolicy, policyArguments{id, name})
-		if err != nil && n.agreement.IsPartitionDeleted(ctx, id) {
+		_, err := rpc.CallPartition[struct{}](ctx, s.Calls, id, methodSetPolicy, policyArguments{id, name})
+		if err != nil && s.Agreement.IsPartitionDeleted(ctx, id) {
 			return nil
 		}
 		return err
 	}
-	ids := n.views.GetPlacement().GetPartitionIDs()
+	ids := s.Views.GetPlacement().GetPartitionIDs()
 	if err := rpc.RunForPartitions(ids, setPolicy); err != nil {
 		return err
 	}
 	// A partition that is being added may have copied the earlier policy. One that is added later copies this one.
-	addedIDs := slices.DeleteFunc(n.views.GetMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
+	addedIDs := slices.DeleteFunc(s.Views.GetMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
 		return slices.Contains(ids, id)
 	})
 	if err := rpc.RunForPartitions(addedIDs, setPolicy); err != nil {
@@ -49,8 +69,8 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	return nil
 }
 
-func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {
-	local, err := n.views.FindLocalPartition(arguments.Partition)
+func (s *Service) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {
+	local, err := s.Views.FindLocalPartition(arguments.Partition)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -58,12 +78,4 @@ func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (s
 		err = fmt.Errorf("%w: %w", admin.ErrInvalid, err) // No other replica repeats the request.
 	}
 	return struct{}{}, err
-}
-
-// ReloadFaults reads the fault file again.
-func (n *node) ReloadFaults() error {
-	if n.injector == nil {
-		return fmt.Errorf("%w: fault injection is off in the configuration", admin.ErrInvalid)
-	}
-	return n.injector.Reload()
 }
