@@ -1,5 +1,4 @@
-// Package node assembles one server process: storage, transport, partitions, the client server and the
-// admin API.
+// Package node assembles one server process: it creates the parts and features, starts them in order, and drains them.
 package node
 
 import (
@@ -13,25 +12,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/admin/clockstep"
-	"github.com/vurelia/onetrip/internal/admin/comparison"
-	"github.com/vurelia/onetrip/internal/admin/disktrust"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
-	"github.com/vurelia/onetrip/internal/admin/report"
-	"github.com/vurelia/onetrip/internal/admin/schemeswitch"
-	"github.com/vurelia/onetrip/internal/admin/stopcheck"
-	"github.com/vurelia/onetrip/internal/backup/dataserver"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
-	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
-	"github.com/vurelia/onetrip/internal/cluster/migrator"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
-	"github.com/vurelia/onetrip/internal/cluster/rebalance"
-	"github.com/vurelia/onetrip/internal/cluster/reconfiguration"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
-	"github.com/vurelia/onetrip/internal/cluster/slothints"
-	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
@@ -40,16 +26,13 @@ import (
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
-	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
-	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
 // node is a running server.
 type node struct {
-	registry
-	vote            *agreement.StoredVote
+	features
 	self            config.NodeID
 	host            Host
 	access          accesscontrol.Credentials
@@ -60,27 +43,12 @@ type node struct {
 	router          *router.Router
 	server          *server.Server
 	storage         *datadir.Directory
+	vote            *agreement.StoredVote
 	metrics         *metrics.Registry
-	reporter        *report.Reporter
 	firstFailure    chan error // later ones are dropped
 	hasDrainStarted atomic.Bool
 	views           *view.Holder
 	calls           *rpc.Endpoint
-	replicas        *replicaset.Set
-	agreement       *agreement.Service
-	stopChecker     *stopcheck.Checker
-	logTransfers    *logtransfer.Service
-	slotOwners      *slotowner.Reader
-	migrator        *migrator.Migrator
-	slotHints       *slothints.Service
-	rebalancer      *rebalance.Planner
-	clockSteps      *clockstep.Service
-	bootstrapper    *bootstrap.Service
-	coordinator     *reconfiguration.Coordinator
-	comparator      *comparison.Comparator
-	dataServer      *dataserver.Server
-	diskTrust       *disktrust.Service
-	schemeSwitch    *schemeswitch.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -120,7 +88,6 @@ func openNode(host Host, cluster *config.Cluster, self config.NodeID, access acc
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
 		return nil, err
 	}
-	n.createFeatures()
 	n.setUpFeatures()
 	return n, nil
 }

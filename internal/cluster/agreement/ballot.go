@@ -44,11 +44,11 @@ type acceptorState struct {
 	MayBeCopy bool `json:"may_be_copy"`
 }
 
-// BallotRun is one attempt to choose the successor of the membership of view.
+// BallotRun is one attempt to choose the successor of the membership of View.
 type BallotRun struct {
 	service *Service
 	View    *view.View
-	// Failures has the members that are not known to have the membership of view, or have failed to vote. They are not called again.
+	// Failures has the members that are not known to have the membership of View, or have failed to vote. They are not called again.
 	Failures map[string]error
 	ballot   paxos.Ballot
 	// AreDisksTrusted makes every acceptor count as verified, unless its data directory may be a copy.

@@ -28,18 +28,19 @@ var (
 
 // Dependencies are the parts of a node that the Service uses.
 type Dependencies struct {
-	Vote        *StoredVote
-	Self        config.NodeID
-	Logger      *slog.Logger
-	Injector    *linkfault.Injector
-	Transport   *transport.Transport
-	Monitor     *clock.Monitor
-	Router      *router.Router
-	Storage     *datadir.Directory
-	Views       *view.Holder
-	Calls       *rpc.Endpoint
-	Replicas    *replicaset.Set
-	IsDraining  func() bool
+	Vote       *StoredVote
+	Self       config.NodeID
+	Logger     *slog.Logger
+	Injector   *linkfault.Injector
+	Transport  *transport.Transport
+	Monitor    *clock.Monitor
+	Router     *router.Router
+	Storage    *datadir.Directory
+	Views      *view.Holder
+	Calls      *rpc.Endpoint
+	Replicas   *replicaset.Set
+	IsDraining func() bool
+	// RepeatDrain returns nil if ballot may complete next, which an earlier ballot proposed.
 	RepeatDrain func(ctx context.Context, ballot *BallotRun, next *membership.Membership) error
 }
 

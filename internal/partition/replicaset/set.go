@@ -25,18 +25,20 @@ var ErrStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
 
 // Dependencies are the parts of a node that the Set uses.
 type Dependencies struct {
-	WrapMachine       func(replica.StateMachine) replica.StateMachine
-	Self              config.NodeID
-	Logger            *slog.Logger
-	Transport         *transport.Transport
-	Monitor           *clock.Monitor
-	Router            *router.Router
-	Storage           *datadir.Directory
-	Metrics           *metrics.Registry
-	Views             *view.Holder
-	Calls             *rpc.Endpoint
+	WrapMachine func(replica.StateMachine) replica.StateMachine
+	Self        config.NodeID
+	Logger      *slog.Logger
+	Transport   *transport.Transport
+	Monitor     *clock.Monitor
+	Router      *router.Router
+	Storage     *datadir.Directory
+	Metrics     *metrics.Registry
+	Views       *view.Holder
+	Calls       *rpc.Endpoint
+	// RequestMembership reports a peer that has shown a newer membership. It must not block.
 	RequestMembership func(peer config.NodeID)
-	ReportFailure     func(err error)
+	// ReportFailure ends the node.
+	ReportFailure func(err error)
 }
 
 // Set runs the replicas of one node.

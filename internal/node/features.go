@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
@@ -26,19 +27,51 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
-// registry is what the node's features add to it before it serves.
-type registry struct {
+// features has those features that the node or another feature calls, and what all of them add before the node serves.
+type features struct {
+	reporter     *report.Reporter
+	replicas     *replicaset.Set
+	agreement    *agreement.Service
+	bootstrapper *bootstrap.Service
+	slotOwners   *slotowner.Reader
+	slotHints    *slothints.Service
+	rebalancer   *rebalance.Planner
+	coordinator  *reconfiguration.Coordinator
+	comparator   *comparison.Comparator
+	schemeSwitch *schemeswitch.Service
+
 	routes []admin.Route
 	// tasks run in goroutines of their own once the replicas are open, and return when their context ends.
 	tasks []func(context.Context)
 }
 
-func (r *registry) addRoutes(routes ...admin.Route)    { r.routes = append(r.routes, routes...) }
-func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.tasks, task) }
+func (f *features) addRoutes(routes ...admin.Route)    { f.routes = append(f.routes, routes...) }
+func (f *features) addTask(task func(context.Context)) { f.tasks = append(f.tasks, task) }
 
-// createFeatures creates each feature after those that it uses.
-func (n *node) createFeatures() {
+// setUpFeatures creates each feature after those that it uses; a closure refers to a later one. It runs before any
+// listener accepts a connection.
+func (n *node) setUpFeatures() {
+	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger)...)
 	n.reporter = report.New(reportSource{n}, reportSource{n}, n.monitor, n.metrics.Partitions.Totals)
+	n.setUpSlots()
+	n.setUpMembership()
+	n.setUpBackup()
+	n.setUpMonitoring()
+	n.setUpOperatorCommands()
+}
+
+func (n *node) setUpSlots() {
+	n.slotOwners = slotowner.New(slotowner.Dependencies{Calls: n.calls})
+	slotMigrator := migrator.New(migrator.Dependencies{Logger: n.logger, Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls})
+	n.slotHints = slothints.New(slothints.Dependencies{
+		Self: n.self, Router: n.router, Server: n.server, Views: n.views, Calls: n.calls, Migrator: slotMigrator,
+	})
+	n.rebalancer = rebalance.New(rebalance.Dependencies{Router: n.router, Views: n.views, Calls: n.calls, SlotOwners: n.slotOwners, SlotHints: n.slotHints})
+	n.addRoutes(n.rebalancer.ListRoutes()...)
+	n.addTask(n.serveShardAddress)
+}
+
+func (n *node) setUpMembership() {
 	n.replicas = replicaset.New(replicaset.Dependencies{
 		WrapMachine: n.host.WrapMachine, Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Router: n.router,
 		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls,
@@ -52,55 +85,45 @@ func (n *node) createFeatures() {
 			return n.coordinator.RepeatDrain(ctx, ballot, next)
 		},
 	})
-	n.stopChecker = stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
-	n.logTransfers = logtransfer.New(logtransfer.Dependencies{
-		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas,
-	})
-	n.slotOwners = slotowner.New(slotowner.Dependencies{Calls: n.calls})
-	n.migrator = migrator.New(migrator.Dependencies{Logger: n.logger, Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls})
-	n.slotHints = slothints.New(slothints.Dependencies{
-		Self: n.self, Router: n.router, Server: n.server, Views: n.views, Calls: n.calls, Migrator: n.migrator,
-	})
-	n.rebalancer = rebalance.New(rebalance.Dependencies{Router: n.router, Views: n.views, Calls: n.calls, SlotOwners: n.slotOwners, SlotHints: n.slotHints})
-	n.clockSteps = clockstep.New(clockstep.Dependencies{
-		Logger: n.logger, Monitor: n.monitor, Router: n.router, Storage: n.storage, Views: n.views, Calls: n.calls, ReportFailure: n.reportFailure,
-	})
 	n.bootstrapper = bootstrap.New(bootstrap.Dependencies{Reporter: n.reporter, Views: n.views, Calls: n.calls, Agreement: n.agreement})
 	n.coordinator = reconfiguration.New(reconfiguration.Dependencies{
 		Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
 		Agreement: n.agreement, SlotOwners: n.slotOwners, Rebalancer: n.rebalancer, Bootstrapper: n.bootstrapper,
 	})
+	logtransfer.New(logtransfer.Dependencies{
+		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas,
+	})
+	redundancy.RegisterMethods(n.calls, n.reporter)
+	n.addRoutes(n.agreement.ListRoutes()...)
+	n.addRoutes(n.coordinator.ListRoutes()...)
+	n.addTask(n.replicas.RetryDeletions)
+}
+
+func (n *node) setUpBackup() {
 	scanLimiter := pacing.NewScanLimiter()
 	n.comparator = comparison.New(comparison.Dependencies{
 		Logger: n.logger, Monitor: n.monitor, Storage: n.storage, Metrics: n.metrics, Reporter: n.reporter, ScanLimiter: scanLimiter,
 		Views: n.views, Calls: n.calls, Agreement: n.agreement,
 	})
-	n.dataServer = dataserver.New(dataserver.Dependencies{
+	dataServer := dataserver.New(dataserver.Dependencies{
 		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
 		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper,
 	})
-	n.diskTrust = disktrust.New(disktrust.Dependencies{
-		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Replicas: n.replicas, Agreement: n.agreement,
-	})
-	n.schemeSwitch = schemeswitch.New(schemeswitch.Dependencies{Views: n.views, Calls: n.calls, Agreement: n.agreement})
+	n.addRoutes(admin.NewDataRoutes(dataServer)...)
+	n.addTask(n.comparator.RunComparisons)
+	n.addTask(dataServer.CheckUnknownRestores)
 }
 
-// setUpFeatures runs before any listener accepts a connection.
-func (n *node) setUpFeatures() {
-	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger)...)
-	n.addRoutes(n.rebalancer.ListRoutes()...)
-	n.addTask(n.serveShardAddress)
-	n.addRoutes(n.agreement.ListRoutes()...)
-	n.addRoutes(n.coordinator.ListRoutes()...)
-	n.addTask(n.replicas.RetryDeletions)
-	n.addRoutes(admin.NewDataRoutes(n.dataServer)...)
-	n.addTask(n.comparator.RunComparisons)
-	n.addTask(n.dataServer.CheckUnknownRestores)
-	n.setUpMonitoring()
-	redundancy.RegisterMethods(n.calls, n.reporter)
-	n.addRoutes(n.stopChecker.ListRoutes()...)
-	n.addRoutes(n.diskTrust.ListRoutes()...)
-	n.addTask(n.diskTrust.UnmarkCaughtUpCopy)
-	n.addRoutes(n.clockSteps.ListRoutes()...)
-	n.addTask(n.clockSteps.RecordClockSteps)
+func (n *node) setUpOperatorCommands() {
+	n.schemeSwitch = schemeswitch.New(schemeswitch.Dependencies{Views: n.views, Calls: n.calls, Agreement: n.agreement})
+	stopChecker := stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
+	diskTrust := disktrust.New(disktrust.Dependencies{
+		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Replicas: n.replicas, Agreement: n.agreement,
+	})
+	clockSteps := clockstep.New(clockstep.Dependencies{
+		Logger: n.logger, Monitor: n.monitor, Router: n.router, Storage: n.storage, Views: n.views, Calls: n.calls, ReportFailure: n.reportFailure,
+	})
+	n.addRoutes(slices.Concat(stopChecker.ListRoutes(), diskTrust.ListRoutes(), clockSteps.ListRoutes())...)
+	n.addTask(diskTrust.UnmarkCaughtUpCopy)
+	n.addTask(clockSteps.RecordClockSteps)
 }
