@@ -3,7 +3,6 @@ package dataserver
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -14,15 +13,11 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
-	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
-	"github.com/vurelia/onetrip/internal/network/clock"
-	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/partition/replicaset/replicasettest"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -85,14 +80,9 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 
 // newIdleServer returns the Server of a node that does not run, with a provisional membership.
 func newIdleServer(t *testing.T) *Server {
-	cluster, views := configtest.NewCluster(t), &view.Holder{}
-	layout := placement.New(cluster)
-	views.Store(&view.View{Membership: membership.New(cluster, 0), Cluster: cluster, Placement: layout})
-	links := transport.New(transport.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler)})
-	t.Cleanup(func() { testutil.RequireNoError(t, links.Close()) })
-	monitor := clock.NewMonitor(links, cluster, 0, layout.GetPeers(0), nil)
-	return &Server{Dependencies: Dependencies{
-		Views: views, Monitor: monitor, ScanLimiter: pacing.NewScanLimiter(),
-		Router: router.New(router.Options{Cluster: cluster, Placement: layout, Transport: links, Monitor: monitor}),
-	}}
+	cluster := configtest.NewCluster(t)
+	replicas := replicasettest.NewSet(t, cluster, membership.New(cluster, 0))
+	return New(Dependencies{
+		Replicas: replicas, Views: replicas.Views, Calls: replicas.Calls, Monitor: replicas.Monitor, Router: replicas.Router, ScanLimiter: pacing.NewScanLimiter(),
+	})
 }

@@ -30,7 +30,8 @@ const (
 	// Opening a stream takes a round trip each for TCP, TLS and the handshake. One more is slack.
 	dialRoundTripCount = 4
 	// The range of GetDialTimeout. Its upper end is for the longest supported round trip.
-	minDialTimeout, MaxDialTimeout = time.Second, dialRoundTripCount * 600 * time.Millisecond
+	minDialTimeout = time.Second
+	MaxDialTimeout = dialRoundTripCount * 600 * time.Millisecond
 	// CallTimeout bounds the handler of a call, within the stream's idle timeout.
 	CallTimeout = transport.StreamIdleTimeout - 3*time.Second
 )

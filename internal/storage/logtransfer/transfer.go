@@ -33,6 +33,7 @@ const (
 	methodSendStoppedLog rpc.Method = "send-stopped-log"
 )
 
+// Request names a stopped log, and the nodes that may have it.
 type Request struct {
 	Partition placement.PartitionID `json:"partition"`
 	// Version is that of the membership in which the replica is stopped.
