@@ -86,3 +86,11 @@ All shared one machine. None was repeated.
   Five profiles had 17 failed commands at healthy sites in all, which were not traced either.
 - 109 of the 112 scripts for the bugs of 387382e passed. One follows the old manual, and two gave no result.
 - Loaded, crashed clusters, backups and exports of both releases opened with every acknowledged write.
+
+## Runs after the fix of the late holds
+
+Each ran once, on seven cores of a shared machine, after [that fix](../bugs/slow-link-delays-holds-of-bare-majority.md).
+
+- `test/promises -long -seed 21 -parallel 4` passed all six scenarios.
+- `-seed 31 -parallel 6` passed five. **Its `replicas` scenario failed:** 260 replies took over 4 s, and the first of them was `-UNKNOWN` after 4.05 s. No other promise was violated.
+  The test's own timers were up to 446 ms late in that run, which suggests too few cores for six clusters. The cause was not traced.
