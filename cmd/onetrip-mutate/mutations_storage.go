@@ -11,4 +11,7 @@ var storageMutations = []mutation{
 	{"repair: an earlier copy is deleted without a majority", "storage/datadir/quarantine.go",
 		"d.CheckRedundancy(ids); err == nil {", "d.CheckRedundancy(ids); err == nil || !errors.Is(cause, diskfile.ErrUnreadable) {",
 		"storage/datadir.TestEarlierQuarantinedCopyIsKeptWithoutRedundancy"},
+	{"start: an existing directory needs a readable parent", "platform/diskfile/diskfile.go",
+		"case !errors.Is(err, fs.ErrPermission):", "case statError == nil || !errors.Is(err, fs.ErrPermission):",
+		"platform/diskfile.TestUnreadableParentAllowsOnlyExistingDirectory"},
 }

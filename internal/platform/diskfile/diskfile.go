@@ -113,7 +113,8 @@ func LockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// CreateDirectory creates directory and its missing ancestors, and syncs the parent of each.
+// CreateDirectory creates directory and its missing ancestors, and syncs the parent of each. A parent without read
+// permission cannot be synced, so directory must already exist in it.
 func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	parent := fileSystem.PathDir(directory)
 	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
@@ -121,8 +122,16 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 			return err
 		}
 	}
+	_, statError := fileSystem.Stat(directory)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, parent)
+	err := SyncDirectory(fileSystem, parent)
+	switch {
+	case !errors.Is(err, fs.ErrPermission):
+		return err
+	case statError != nil:
+		return errors.Join(err, fileSystem.Remove(directory)) // A second call would accept it.
+	}
+	return nil
 }
