@@ -23,4 +23,10 @@ var progressMutations = []mutation{
 	{"progress: admission has no limit", "partition/limiter.go",
 		"case !l.isBehind:\n\t\treturn limit - l.inFlightCost", "case true:\n\t\treturn 1",
 		"partition.TestOverloadUsesTheCapacityAndCausesNoTimeout"},
+	{"progress: a lookup ends with its dial", "network/transport/name_cache.go",
+		"addresses, err := c.lookUpHost(context.Background(), host)", "ctx, cancel := context.WithTimeout(context.Background(), connectTimeout); defer cancel(); addresses, err := c.lookUpHost(ctx, host)",
+		"network/transport.TestDialUsesLatestAvailableLookup"},
+	{"progress: a name is first resolved by its first stream", "network/transport/membership.go",
+		"t.names.prefetchNames(t.getCluster())", "",
+		"network/transport.TestFirstStreamToUnconnectedNodeWaitsForNoLookup"},
 }

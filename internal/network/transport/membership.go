@@ -95,10 +95,14 @@ func (p *peer) scheduleDisconnection() {
 	p.removalTimer = time.AfterFunc(removalDelay, p.disconnectIfRemoved)
 }
 
-// startPeersLocked starts the goroutine of each new peer while Serve runs.
+// startPeersLocked starts the goroutine of each new peer, and the lookup of each new host name, while Serve runs.
 func (t *Transport) startPeersLocked() {
+	if !t.isServing {
+		return
+	}
+	t.names.prefetchNames(t.getCluster())
 	for _, p := range t.membership.Load().peers {
-		if t.isServing && p != nil && !p.isStarted {
+		if p != nil && !p.isStarted {
 			p.isStarted = true
 			t.goroutines.Go(p.maintainConnection)
 		}

@@ -75,6 +75,7 @@ type Options struct {
 type Transport struct {
 	options Options
 	process processID
+	names   nameCache
 
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex // serializes changes, and guards isServing
@@ -113,12 +114,13 @@ func New(options Options) *Transport {
 	t := &Transport{
 		options:         options,
 		process:         processID(rand.Uint64() | 1),
+		names:           nameCache{lookUpHost: net.DefaultResolver.LookupHost, dialIP: (&net.Dialer{Control: selectCongestionControl}).DialContext},
 		handshakes:      limits.NewConnectionSet(options.Descriptors.PeerHandshakes),
 		inboundStreams:  semaphore.NewWeighted(int64(options.Descriptors.Streams)),
 		outboundStreams: semaphore.NewWeighted(int64(options.Descriptors.Streams)),
 	}
 	if options.DialAddress == nil {
-		options.DialAddress = (&net.Dialer{Control: selectCongestionControl}).DialContext
+		options.DialAddress = t.names.dialAddress
 	}
 	if options.Dial == nil {
 		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
