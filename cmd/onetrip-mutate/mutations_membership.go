@@ -53,4 +53,10 @@ var membershipMutations = []mutation{
 	{"membership: a second process of a node displaces the one at its address", "network/transport/duplicate.go",
 		"return !isDuplicate", "return true",
 		"network/transport.TestProcessAtPeerAddressKeepsItsConnection"},
+	{"membership: an earlier file overrides the stored addresses", "cluster/membership/membership.go",
+		"if own == file.Nodes[self] {", "if false {",
+		"testing/nodesim.TestRestartWithEarlierFileKeepsChangedPeerAddress"},
+	{"membership: a node that has moved keeps the stored addresses", "cluster/membership/membership.go",
+		"if own == file.Nodes[self] {", "if true {",
+		"testing/nodesim.TestAllPeerAddressesChangeAtOnce"},
 }

@@ -104,7 +104,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	if err := agreement.CheckMembership(current, file, n.self); err != nil {
 		return err
 	}
-	cluster, layout := current.Resolve(file, current)
+	cluster, layout := current.ResolveAtStart(file, n.self)
 	peers := layout.GetPeers(n.self)
 	if n.injector, err = linkfault.NewInjector(cluster, n.self); err != nil {
 		return err

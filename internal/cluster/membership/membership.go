@@ -224,6 +224,20 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 	return &cluster, placement.Build(&cluster, members, assignments)
 }
 
+// ResolveAtStart is Resolve for the node self, which starts with the stored membership m and with file. The addresses of
+// m replace those of file, which may be older, unless file moves self. All nodes may then have moved, and none could
+// be told so through its stored address.
+func (m *Membership) ResolveAtStart(file *config.Cluster, self config.NodeID) (*config.Cluster, *placement.Map) {
+	own := file.Nodes[self]
+	if stored := m.FindNode(own.Name); stored != nil {
+		stored.Addresses.copyToNode(&own)
+	}
+	if own == file.Nodes[self] {
+		file = UpdateNodes(file, m.Nodes)
+	}
+	return m.Resolve(file, m)
+}
+
 // UpdateNodes returns a copy of known that has each of nodes with its addresses. Every node of known keeps its index.
 func UpdateNodes(known *config.Cluster, nodes []Node) *config.Cluster {
 	cluster := *known

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -51,7 +50,23 @@ func TestRestartWithEarlierFileKeepsChangedPeerAddress(t *testing.T) {
 		}
 		readdressed.PeerAddress = newAddress
 		p.requireStoredKeys(p.Sites[1][0])
-		knownissue.ExpectFailure(t, func() error { return WaitUntilReady(t.Context(), readdressed) })
+		testutil.RequireNoError(t, WaitUntilReady(t.Context(), readdressed))
+	})
+}
+
+func TestAllPeerAddressesChangeAtOnce(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		machines := p.ListMachines()
+		for _, m := range machines {
+			m.Kill()
+			m.PeerAddress = m.address.String() + ":8001"
+		}
+		for _, m := range machines {
+			m.Start()
+		}
+		testutil.RequireNoError(t, WaitUntilReady(t.Context(), machines...))
+		p.requireStoredKeys(machines[0])
+		testutil.RequireNoError(t, p.Reconfigure(t.Context()))
 	})
 }
 
