@@ -29,8 +29,8 @@ const (
 	maxCallBytes      = 16 << 20
 	// Opening a stream takes a round trip each for TCP, TLS and the handshake. One more is slack.
 	dialRoundTripCount = 4
-	// The range of GetDialTimeout. Its upper end is for the longest supported round trip.
-	minDialTimeout = time.Second
+	minDialTimeout     = time.Second
+	// MaxDialTimeout is the highest result of GetDialTimeout, for the longest supported round trip.
 	MaxDialTimeout = dialRoundTripCount * 600 * time.Millisecond
 	// CallTimeout bounds the handler of a call, within the stream's idle timeout.
 	CallTimeout = transport.StreamIdleTimeout - 3*time.Second
