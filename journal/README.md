@@ -1,0 +1,374 @@
+# Journal
+
+Each entry records a problem, the options that were tried with their numbers, and what failed. It describes the code of its time, in the terms of its time.
+[Targets](targets.md) has each target's measured value. `scripts/index-journal.sh` writes this page.
+
+## Design decisions
+
+- [Admission under overload](design/admission.md)
+- [The baseline](design/baseline.md)
+- [How the benchmark checks answers](design/benchmark-checks.md)
+- [The benchmark's load generator](design/benchmark-generator.md)
+- [The benchmark's tests on a stalled machine](design/benchmark-test-clock.md)
+- [Executing a booking write](design/booking-execution.md)
+- [Where a booking write's latency goes](design/booking-latency.md)
+- [The booking workload against its targets](design/booking-measurements.md)
+- [Booking recipes](design/booking-recipes.md)
+- [The roofline of the booking workload](design/booking-roofline.md)
+- [The booking workload and its checker](design/booking-workload.md)
+- [Overlapping cache misses](design/cache-misses.md)
+- [The memory of a replica that catches up, and of long values](design/catch-up-memory.md)
+- [Each checkpoint carries its slots, restore phase and time](design/checkpoint-summary.md)
+- [Client connections: pipelining, memory bounds and CPU](design/client-connections.md)
+- [A holdover for each node](design/clock-holdover.md)
+- [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
+- [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
+- [What grows with the cluster](design/cluster-size.md)
+- [The command executor: payloads and working copies](design/command-executor.md)
+- [Compaction under the full load](design/compaction-pacing.md)
+- [Congestion control on peer connections](design/congestion-control.md)
+- [One coordinator, named by the epoch](design/coordinator.md)
+- [The protocol core](design/core-design.md)
+- [Overload on slow nodes](design/credit-throttle.md)
+- [Backup, restore, export and import](design/data-transfers.md)
+- [One generator a site](design/distributed-benchmark.md)
+- [Draining a node](design/drain.md)
+- [Comparing with etcd on the same delays](design/etcd-comparison.md)
+- [Evicted rows, and the store's share of a booking](design/evicted-rows.md)
+- [An import that succeeds equals its source](design/exact-imports.md)
+- [Executing in batches, beside the loop](design/execution-batches.md)
+- [Expiry and refunds](design/expiry-and-refunds.md)
+- [Expiry by an interval](design/expiry-interval.md)
+- [When to seal](design/failure-policy.md)
+- [Fault tests on real processes](design/fault-tests.md)
+- [Stacks, threads and locks under load](design/fiber-stacks.md)
+- [The cost of a client's request](design/front-end.md)
+- [Deadlines from a node whose clocks all stood still](design/frozen-clocks.md)
+- [Proposals far ahead of the clock](design/future-proposals.md)
+- [Reads of hot keys](design/hot-reads.md)
+- [Huge pages for the Go heap](design/huge-pages.md)
+- [Idle connections at the limit](design/idle-connections.md)
+- [The cost of an idle node](design/idle-cost.md)
+- [The cost of ordering a proposal](design/key-owners.md)
+- [Large payloads on slow links](design/large-payloads.md)
+- [The local cluster's supervisor](design/local-cluster.md)
+- [The log's layout](design/log-layout.md)
+- [Small commands on long values](design/long-values.md)
+- [The Lua runtime is our own interpreter](design/lua-runtime.md)
+- [Small commands on many long values](design/many-long-values.md)
+- [A million keys expire or are deleted](design/mass-deletions.md)
+- [Changing the nodes of a running cluster](design/membership.md)
+- [The memory-resident row table](design/memory-table.md)
+- [Message cadence](design/message-cadence.md)
+- [Monitoring without slowing the event loop or the cluster](design/monitoring.md)
+- [Moving slots between partitions](design/moving-slots.md)
+- [Mutation checks and bounded exploration](design/mutation-checks.md)
+- [One demanding client](design/neighbours.md)
+- [Simulating whole nodes](design/node-simulation.md)
+- [Offsets, and the `auto` optimizer](design/offsets-and-auto.md)
+- [One command for a whole transaction](design/onetrip-exec.md)
+- [Lag as the limiter's signal, and two faults of slow links](design/overload-lag.md)
+- [Packages](design/packages.md)
+- [One estimate of each peer's delay](design/peer-delay.md)
+- [Building the next batch while one runs](design/pipelined-batches.md)
+- [The limits of a process](design/process-limits.md)
+- [Batching under processor contention](design/processor-contention.md)
+- [An archive for stable proposals](design/proposal-archive.md)
+- [Probes and the protocol clock](design/protocol-clock.md)
+- [Reads and the partition's loop](design/reads-and-the-loop.md)
+- [Runs on real machines](design/real-machines.md)
+- [A refund is bound to one incarnation of its counter](design/refunds-are-bound-to-an-incarnation.md)
+- [`trust-disk` refuses a copy](design/refusing-copies.md)
+- [The structure of the replica](design/replica-structure.md)
+- [One deadline for each request](design/request-deadline.md)
+- [Restarted replicas](design/restarted-replicas.md)
+- [Refusing clients during a restore](design/restore-phase.md)
+- [A site that returns, and a sale that opens](design/returning-site.md)
+- [The roofline of the full load](design/roofline.md)
+- [Forwarding commands](design/router.md)
+- [A replica and a copy of its disk run at once](design/running-disk-copies.md)
+- [Saturation](design/saturation.md)
+- [Witnesses, advance closes, early votes and mixtures](design/scheme-trade-offs.md)
+- [A second path against packet loss](design/second-path.md)
+- [TLS and logins](design/security.md)
+- [The deterministic simulator](design/simulator.md)
+- [Links that carry less than the load](design/slow-links.md)
+- [A slow replica stands by](design/slow-replica.md)
+- [Epochs under static cuts](design/static-cuts.md)
+- [The store and the overlay](design/store-and-overlay.md)
+- [The store with a full cache](design/store-steady-state.md)
+- [The expiry sweep](design/sweep.md)
+- [The token table and the token bound](design/token-table.md)
+- [Exact WATCH, and a RESOLVE that does not guess](design/tokens-and-watch.md)
+- [Transport and injected delay](design/transport-and-injected-delay.md)
+- [The restore phase of an earlier release is unknown until it is confirmed](design/unknown-restore-phase.md)
+- [CHECK or TOKEN without MULTI, and refusals of resent writes](design/unqueued-guards.md)
+- [Unreadable data](design/unreadable-data.md)
+- [Flushes without a sync](design/unsynced-flushes.md)
+- [Thread wake-ups](design/wakeups.md)
+- [The witness optimum, and which facts to require](design/witness-synthesis.md)
+
+## Reviews and independent checks
+
+- [Audit of the documented limits](reviews/caveat-audit.md)
+- [Reading the code as a newcomer](reviews/code-audit.md)
+- [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
+- [The documents contradicted one another](reviews/documents-contradict-one-another.md)
+- [The independent check of the booking flow](reviews/independent-check-booking.md)
+- [The independent check of the promises](reviews/independent-check.md)
+- [Four open liveness findings](reviews/liveness-findings.md)
+- [Following the operations guide](reviews/operations-walk-through.md)
+- [Review of delayed execution](reviews/review-of-delayed-execution.md)
+- [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
+- [Review of the rollback rules](reviews/review-of-rollback-rules.md)
+- [Review of the storage and execution changes](reviews/review-of-storage-changes.md)
+- [The tests that CI leaves out](reviews/runs-outside-ci.md)
+- [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
+- [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
+
+## Bugs
+
+- [`scheme set` and `verify` failed when a partition was deleted](bugs/admin-commands-fail-during-shrink.md)
+- [Admission refused after 333 ms, and its throttle outlasted an overload](bugs/admission-sheds-early.md)
+- [redis-py's asyncio cluster client does not fail over](bugs/asyncio-client-keeps-replica-role.md)
+- [A backup during a restore was empty, with exit status 0](bugs/backup-during-restore-is-empty.md)
+- [A finished backup was gone after a power loss](bugs/backup-lost-after-power-loss.md)
+- [A backup's manifest was readable by everyone](bugs/backup-manifest-is-readable.md)
+- [A backup at a restarted node reorders a hold and its counter](bugs/backup-reorders-deadlines.md)
+- [The booking checks miss lost orders, half holds and wrong counter replies](bugs/bench-misses-lost-orders.md)
+- [A blocked coordinator was never replaced, and a panic could hang](bugs/blocked-coordinator-is-never-replaced.md)
+- [`reconfigure` counted a blocked replica as redundancy](bugs/blocked-replica-counts-as-redundancy.md)
+- [A node with a blocked disk stayed ready and failed its clients](bugs/blocked-replica-stays-ready.md)
+- [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
+- [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
+- [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
+- [A census stops all writes for seconds](bugs/census-stalls-writes.md)
+- [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
+- [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
+- [Cluster clients kept using a dead node](bugs/cluster-client-keeps-dead-node.md)
+- [Cluster clients stay with a silent node](bugs/cluster-client-keeps-silent-node.md)
+- [At shard addresses, a library sends one key's `ONCE` writes to different nodes](bugs/cluster-client-reorders-once.md)
+- [`reconfigure` and `trust-disk` never timed out](bugs/commands-never-time-out.md)
+- [Two different commands shared a token's reply](bugs/commands-share-token-reply.md)
+- [Two exports that appended to one file lost lines](bugs/concurrent-exports-lose-lines.md)
+- [Concurrent `scheme set` commands did not return](bugs/concurrent-scheme-sets-do-not-return.md)
+- [Wrong deadlines while the sites disagreed on the time](bugs/conditional-expire-in-open-interval.md)
+- [`CONFIG GET` with a long pattern blocked a node](bugs/config-get-blocks-node.md)
+- [Connection commands accept arguments that Redis refuses](bugs/connection-commands-differ-from-redis.md)
+- [Many connections on a slow detour got unknown outcomes](bugs/connections-exceed-detour-lease.md)
+- [Two unfinished imports each demanded `--continues` of the other](bugs/continued-imports-demand-each-other.md)
+- [A longer route refused costly operations of light connections](bugs/costly-operation-is-shed.md)
+- [A crash directly after a reply hid a lost write](bugs/crash-after-reply-hides-lost-write.md)
+- [A crash during the transfer of a log counted as a lost disk](bugs/crash-during-log-transfer.md)
+- [One cut link blocked a reconfiguration](bugs/cut-link-blocks-reconfiguration.md)
+- [A resumed move chose a damaged copy of the log](bugs/damaged-log-copy-is-chosen.md)
+- [Keys whose long values were deleted keep slowing pipelines](bugs/deleted-long-values-slow-pipelines.md)
+- [Deleted values keep their disk space](bugs/deleted-values-keep-disk-space.md)
+- [A short stall refused a command while a majority served](bugs/detour-refused-after-short-stall.md)
+- [An idle cluster refused a pipeline that went through another site](bugs/detour-refuses-pipeline.md)
+- [A busy site's detour took up to three round trips](bugs/detour-takes-three-round-trips.md)
+- [A healthy site sent writes to the site that had just failed](bugs/detour-to-silent-site.md)
+- [Reads of several slots fall behind on an idle cluster](bugs/disjoint-reads-fall-behind.md)
+- [Distant sites kept the rows of every expired key](bugs/distant-sites-keep-tombstones.md)
+- [The documented restart and upgrade failed](bugs/documented-procedures-fail.md)
+- [A drain, `QUIT` or a protocol error discarded the replies of executed writes](bugs/drain-discards-replies.md)
+- [A node that restarts with an earlier file dials an old peer address](bugs/earlier-file-overrides-peer-address.md)
+- [An ended counter returned while the sites disagreed on the time](bugs/elapsed-counter-is-recreated.md)
+- [An overdue counter took a later hold's refund with it](bugs/elapsed-counter-loses-later-refund.md)
+- [`reconfigure` made an empty node join a lost cluster](bugs/empty-node-joins-lost-cluster.md)
+- [An empty node did not join after another node's address changed](bugs/empty-node-misses-address-change.md)
+- [A replica that could not serve kept its requests](bugs/excluded-replica-keeps-requests.md)
+- [An expired counter returned, and keys with one deadline expired in part](bugs/expired-counter-returns.md)
+- [An export and its import revived an ended sale's counter](bugs/export-revives-ended-counter.md)
+- [An export of a first-release cluster shortened holds](bugs/export-shortens-holds.md)
+- [A failed backup left its manifest](bugs/failed-backup-leaves-manifest.md)
+- [A transaction that got -CHECKFAILED committed later](bugs/failed-check-commits-later.md)
+- [A failed sync of a store's directory panics](bugs/failed-directory-sync-panics.md)
+- [One node's failure during a vote blocked every later change](bugs/failed-vote-blocks-repair.md)
+- [A failed write of a membership vote was silent](bugs/failed-vote-write-is-silent.md)
+- [A refused `WATCH` aborted an unrelated later transaction](bugs/failed-watch-aborts-next-transaction.md)
+- [Writes took over a second when two sites were cut off](bugs/failover-from-two-silent-sites-takes-a-second.md)
+- [A failover on long links fails commands at other sites](bugs/failover-on-long-links-fails-commands.md)
+- [Three failures during a planned switch refused commands elsewhere](bugs/failure-during-switch-refuses-commands.md)
+- [A coordinator that restarted during a cut kept the fallback scheme](bugs/fallback-stays-after-restart-with-cut-link.md)
+- [The cause of a failed start was not a log record](bugs/fatal-error-is-not-a-log-record.md)
+- [The simulator had no fault during the founding](bugs/faults-during-founding.md)
+- [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
+- [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
+- [A full disk repeats a snapshot transfer](bugs/full-disk-repeats-snapshot.md)
+- [A library can separate a write from its guard, or send it twice](bugs/guard-on-another-connection.md)
+- [Headers grow with every epoch while a site is down](bugs/headers-grow-with-epochs.md)
+- [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
+- [A hold lasted two round trips too long, or took two to commit](bugs/hold-lasts-two-round-trips-too-long.md)
+- [Two clock faults that still end holds early](bugs/holds-end-early-after-clock-faults.md)
+- [A hung disk stalled an import for 38 s](bugs/hung-disk-stalls-transfer.md)
+- [A node whose disk hung could not be replaced](bugs/hung-node-cannot-be-replaced.md)
+- [An idle cluster answered `-OVERLOADED` after a fault](bugs/idle-cluster-answers-overloaded.md)
+- [An idle node refused the rest of a pipeline that it was answering steadily](bugs/idle-node-refuses-steady-pipeline.md)
+- [An idle partition refused a burst that the second release served](bugs/idle-partition-refuses-burst.md)
+- [An unreachable TLS client delayed a drain](bugs/idle-tls-client-delays-drain.md)
+- [Releases by `EXPIRE seat 0` make pipelines time out](bugs/immediate-expiries-stall-pipelines.md)
+- [An import merged keys with invalid UTF-16](bugs/import-alters-invalid-utf16.md)
+- [An import deleted the keys of another source](bugs/import-deletes-keys-of-another-source.md)
+- [An import from a stalled Redis replica exited 0 with an old value](bugs/import-from-stalled-replica.md)
+- [An import missed a change of the file on standard input](bugs/import-misses-change-on-standard-input.md)
+- [An import overwrote a hold's decrement, and exited 0](bugs/import-misses-ended-hold.md)
+- [An import replaced a newer acknowledged write](bugs/import-overwrites-newer-write.md)
+- [An import revived the refund of an ended sale](bugs/import-revives-ended-refund.md)
+- [An import sent the Redis password in clear text](bugs/import-sends-password-in-clear-text.md)
+- [An interrupted import stopped refunds](bugs/import-stops-refunds.md)
+- [A partition's inbox has no bound on its bytes](bugs/inbox-exceeds-memory.md)
+- [`redis-cli --stat` shows no keys](bugs/info-lacks-key-count.md)
+- [A repeated `init` turned a lost partition into an empty one](bugs/init-empties-lost-partition.md)
+- [A mutation survives now and then](bugs/intermittent-mutation.md)
+- [At shard addresses, ioredis ran `EXEC` without its `WATCH` on a healthy site](bugs/ioredis-exec-misses-watch.md)
+- [A joining node panicked](bugs/joining-node-panics.md)
+- [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
+- [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
+- [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
+- [A restarted replica reported a lag of 146 years](bugs/lag-of-146-years.md)
+- [A repeated large `EXISTS` panics the node](bugs/large-read-panics.md)
+- [Nodes of a large site named different masters](bugs/large-site-keeps-old-topology.md)
+- [A node of a large site named a dead master](bugs/large-site-names-dead-master.md)
+- [One token made every backup fail](bugs/large-token-blocks-backups.md)
+- [One late command made an idle node refuse other clients](bugs/late-command-throttles-idle-node.md)
+- [A write that was returned late throttled an idle node](bugs/late-returned-write-throttles-idle-node.md)
+- [Libraries do not know the keys of Onetrip's own commands](bugs/libraries-miss-keys-of-own-commands.md)
+- [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
+- [A pipeline on long values was refused by the node that had just written them](bugs/long-values-lose-their-recorded-size.md)
+- [A pipeline of writes on another node's long values was refused](bugs/long-values-of-another-node.md)
+- [A long value in an `MSET` slows a counter's later writes](bugs/long-write-slows-counter.md)
+- [A mass expiry failed unrelated writes](bugs/mass-expiry-fails-writes.md)
+- [One rolled-back disk forked the membership](bugs/membership-forks.md)
+- [`MGET` and `STALEGET` return a state that never existed](bugs/mget-returns-impossible-state.md)
+- [A missing file of the token index discards an intact store](bugs/missing-index-file-discards-store.md)
+- [Moving a slot whose long values keep changing fails commands](bugs/moving-long-values-fails-commands.md)
+- [Slot moves refused commands and delayed refunds](bugs/moving-slots-refuse-commands.md)
+- [A hold lost its refund when an open interval narrowed](bugs/narrowing-interval-drops-refund.md)
+- [`reconfigure` with wrong addresses stopped every site](bugs/new-addresses-stop-cluster.md)
+- [A new cluster answered as an empty one until its restore began](bugs/new-cluster-answers-before-restore.md)
+- [New nodes did not count the members that they replace](bugs/new-nodes-ignore-removed-members.md)
+- [A new partition ignored `scheme set`](bugs/new-partition-ignores-scheme.md)
+- [Earlier releases called an intact backup damaged](bugs/newer-backup-is-called-damaged.md)
+- [A node refuses the keys of a partition that serves](bugs/no-route-to-serving-partition.md)
+- [An older tombstone dropped a new hold's refund](bugs/old-tombstone-drops-refund.md)
+- [A node that hung while opening its stores could not be replaced](bugs/opening-node-blocks-replacement.md)
+- [A node that was opening its stores neither drained nor followed the membership](bugs/opening-node-is-half-started.md)
+- [An outage looked healthy](bugs/outage-looks-healthy.md)
+- [Overwritten long values keep their disk space](bugs/overwritten-values-keep-disk-space.md)
+- [A backlog on a saturated detour got `-NOQUORUM`](bugs/paced-backlog-gets-noquorum.md)
+- [Partial requests exceeded a small node's memory](bugs/partial-requests-exceed-memory.md)
+- [A partly connected site runs out of memory](bugs/partly-connected-site-runs-out-of-memory.md)
+- [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
+- [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
+- [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
+- [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
+- [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
+- [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
+- [A snapshot's receiver loses its log when it becomes ready](bugs/ready-receiver-loses-its-log.md)
+- [A rebooted majority refuses writes, and a wrong `trust-disk` loses them](bugs/rebooted-majority-refuses-writes.md)
+- [`redis-cli --cluster info` reported 499 keys of 300](bugs/redis-cli-miscounts-keys.md)
+- [At shard addresses, redis-py reordered a pipeline with `ONCE token MSETEX`](bugs/redis-py-reorders-once-msetex.md)
+- [A test failed with "Background save already in progress"](bugs/redis-save-refused-in-test.md)
+- [One command on a tree of refunds stalled its partition](bugs/refund-tree-stalls-partition.md)
+- [After an oversized request, an idle connection counted as stalled](bugs/refused-request-counts-as-stall.md)
+- [Importing a corrected counter lost a refund](bugs/rejected-counter-loses-refunds.md)
+- [A returning node stopped a site behind a cut link](bugs/relay-without-data.md)
+- [A node that was to be removed could not restart](bugs/removed-node-cannot-restart.md)
+- [One cut link made a removed node refuse its clients for good](bugs/removed-node-stops-forwarding.md)
+- [A removed user kept its access, and a renewed certificate was never loaded](bugs/removed-user-keeps-access.md)
+- [A repaired node installs one snapshot after another](bugs/repair-repeats-snapshots.md)
+- [A right clock was corrected backwards after a suspend](bugs/repaired-clock-is-corrected-after-suspend.md)
+- [One connection's repeated `MGET` made its node refuse other clients' writes](bugs/repeated-mget-stalls-node.md)
+- [A replaced machine displaced a successor with the same peer address](bugs/replaced-machine-shares-peer-address.md)
+- [A replaced machine displaced a later node of its name](bugs/replaced-node-displaces-successor.md)
+- [One disk loss during a planned replacement ended a partition](bugs/replacement-ends-partition.md)
+- [A returning replica does not catch up while its processor is overloaded](bugs/replica-lags-under-overload.md)
+- [A replica was made a voter while it was seconds behind](bugs/replica-serves-while-far-behind.md)
+- [Replies came after more than 4 s](bugs/reply-later-than-four-seconds.md)
+- [A resend of a partly refused pipeline reorders one key's writes](bugs/resent-pipeline-is-reordered.md)
+- [A pipeline of `RESOLVE`s with long recorded replies failed other clients' writes](bugs/resolve-pipeline-stalls-partition.md)
+- [A node's restart delayed the holds that it had placed while the clocks disagreed](bugs/restart-delays-provisional-deadline.md)
+- [A restore could not finish after 24 hours](bugs/restore-cannot-resume-after-a-day.md)
+- [A restored copy of a log counts as verified](bugs/restored-log-counts-as-verified.md)
+- [A restored runtime directory hid an old disk](bugs/restored-runtime-directory.md)
+- [A resumed import exited 0 without some keys](bugs/resumed-import-omits-keys.md)
+- [A resumed import repeated the refund of another import](bugs/resumed-import-repeats-refund.md)
+- [Retransmissions on long links fail commands](bugs/retransmissions-exclude-distant-sites.md)
+- [A replica that served again returned a request without end](bugs/returned-request-loops.md)
+- [A stale read was refused behind a returned write](bugs/returned-write-refuses-stale-read.md)
+- [A returning site retires a replica that has recovered](bugs/returning-site-retires-recovered-replicas.md)
+- [`safe-to-stop` approved a needed voter](bugs/safe-to-stop-approves-needed-voter.md)
+- [`safe-to-stop --wait` did not wait for a reconfiguration](bugs/safe-to-stop-ignores-reconfiguration.md)
+- [`safe-to-stop` overstated the margin with cut links](bugs/safe-to-stop-overstates-margin.md)
+- [A salvage failed while slots moved](bugs/salvage-fails-while-slots-move.md)
+- [A salvage could not read the store of a node that was being replaced](bugs/salvage-ignores-moving-replica.md)
+- [A salvage ignores an intact store whose log is damaged](bugs/salvage-ignores-store-without-log.md)
+- [A salvage lacks the write that caused a halt](bugs/salvage-lacks-last-answered-write.md)
+- [A salvage still passed two kinds of partial restore](bugs/salvage-misses-unfinished-restore.md)
+- [A salvage passed a half-restored cluster as complete](bugs/salvage-of-unfinished-restore.md)
+- [A salvage printed a time that was wrong by an hour](bugs/salvage-prints-wrong-time.md)
+- [A salvage skipped a survivor that was opening its data](bugs/salvage-skips-opening-survivor.md)
+- [A salvage takes an unfinished restore from a store whose log is damaged](bugs/salvage-without-slot-zero.md)
+- [Refunds that saturate a counter depend on the order of removal](bugs/saturating-refunds-depend-on-order.md)
+- [Gigabytes of long values exceed a small node's memory](bugs/scan-of-long-values-exceeds-memory.md)
+- [`scheme set` skipped a partition that was being added](bugs/scheme-set-skips-new-partition.md)
+- [A seal committed the outdated stamp of a frozen node](bugs/seal-commits-outdated-stamp.md)
+- [A seal that contradicts every site names no cause](bugs/seal-contradicts-every-site.md)
+- [A seat map's read and a pipeline of expiries timed out](bugs/seat-map-read-times-out.md)
+- [A test expected `STALEGET` to show its own write](bugs/seat-map-test-reads-own-write.md)
+- [A silent site stayed live for up to 1.25 s](bugs/silent-site-stays-live.md)
+- [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
+- [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
+- [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
+- [One site's slow inbound links give `-UNKNOWN` at the other sites](bugs/slow-inbound-links-stall-other-sites.md)
+- [One slow link delayed the holds of a bare majority](bugs/slow-link-delays-holds-of-bare-majority.md)
+- [A site with heavy jitter stopped the other two](bugs/slow-site-freezes-the-others.md)
+- [A small idle node refuses half of a bulk load](bugs/small-node-refuses-bulk-load.md)
+- [Pipelines of small `STALEGET`s got `-OVERLOADED`](bugs/small-stale-reads-are-refused.md)
+- [A snapshot replaced a contradicting history](bugs/snapshot-replaces-contradicting-history.md)
+- [The recipe said "sold out" while seats were left](bugs/sold-out-with-seats-left.md)
+- [A staged snapshot keeps a removed replica's store locked](bugs/staged-snapshot-locks-store.md)
+- [Stale keys survived two interrupted imports](bugs/stale-keys-survive-two-interruptions.md)
+- [A `STALEGET` made the write before it fail](bugs/stale-read-refuses-returned-write.md)
+- [`STALEGET` exceeds its limit on age](bugs/staleget-exceeds-age-limit.md)
+- [Two kinds of connection outlived their timeouts](bugs/stalled-connections-outlive-timeouts.md)
+- [A stalled partition fills its node's disk](bugs/stalled-partition-fills-the-disk.md)
+- [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)
+- [A stalling replica kept serving under `auto`](bugs/stalling-replica-keeps-serving.md)
+- [`status` exited 0 while a replica was halted](bugs/status-hides-halted-replica.md)
+- [`status` and the log named a site that had been replaced](bugs/status-names-replaced-site.md)
+- [A client that reads slowly is reset](bugs/steady-reader-is-reset.md)
+- [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
+- [Concurrent takeovers of one hold timed out](bugs/takeovers-of-a-hold-time-out.md)
+- [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
+- [The token index exceeds `cache_bytes`](bugs/token-index-exceeds-cache.md)
+- [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)
+- [`ONCE` recorded a refusal](bugs/token-records-refusal.md)
+- [Tokens deduplicated nothing after clocks that were ahead were repaired](bugs/tokens-void-after-clock-repair.md)
+- [Tombstones make each flush rewrite the store](bugs/tombstones-rewrite-the-store.md)
+- [A topology reload made ioredis run `EXEC` without its `WATCH`](bugs/topology-reload-loses-watch.md)
+- [A transfer continued in another cluster](bugs/transfer-continues-in-another-cluster.md)
+- [A truncated export imported with exit status 0](bugs/truncated-export-imports.md)
+- [`trust-disk` skipped a replica that a move had stopped](bugs/trust-disk-skips-moving-replica.md)
+- [TTL was hours too low while the sites disagreed on the time](bugs/ttl-is-wrong-in-open-interval.md)
+- [Two old disks and two late sites lose a sale](bugs/two-old-disks-lose-a-sale.md)
+- [The undo of a move blocked the replacement of a dead node](bugs/undone-move-blocks-repair.md)
+- [A halted replica served its wrong rows after an undone replacement](bugs/undone-move-serves-wrong-rows.md)
+- [An import refunded a hold that a damaged line had sold](bugs/unidentified-line-refunds-hold.md)
+- [An `-UNKNOWN` write overwrote the acknowledged write pipelined behind it](bugs/unknown-write-overwrites-pipelined-write.md)
+- [An `-UNKNOWN` write can take effect after a later command](bugs/unknown-write-takes-effect-late.md)
+- [A sudden loss of bandwidth gave many writes `-UNKNOWN`](bugs/unknown-writes-after-bandwidth-loss.md)
+- [Severe CPU overload gives `-UNKNOWN`, and then no commits](bugs/unknown-writes-under-cpu-overload.md)
+- [After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`](bugs/upgrade-breaks-cluster-client-scan.md)
+- [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
+- [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)
+- [A restore or import never finished over 20 Mbit/s](bugs/upload-fails-on-slow-link.md)
+- [With a varying source address, ioredis lost its `WATCH` at shard addresses too](bugs/varying-source-address-loses-watch.md)
+- [`verify` kept failing on a healthy cluster](bugs/verify-fails-after-wrong-clock.md)
+- [`verify` passes while a replica serves a wrong row](bugs/verify-misses-row-table.md)
+- [verify waited a minute for halted replicas](bugs/verify-waits-for-halted-replicas.md)
+- [A `WATCH` behind a full pipeline aborted an unrelated transaction](bugs/watch-behind-full-pipeline-aborts-transaction.md)
+- [Pipelined WATCHes had plain commands refused](bugs/watches-refuse-later-commands.md)
+- [A burst of writes restarts a snapshot transfer](bugs/write-burst-restarts-transfer.md)
+- [A node with a faulty clock failed writes that another site could serve](bugs/wrong-clock-fails-own-writes.md)
