@@ -97,6 +97,13 @@ groups:
         annotations:
           summary: "A node at {{ $labels.site }} does not hear from {{ $labels.peer_site }}."
 
+      - alert: OnetripLinkDegraded
+        expr: max by (job, site, peer_site) (onetrip_link_degraded) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link from {{ $labels.site }} to {{ $labels.peer_site }} is far slower than its baseline."
+
       - alert: OnetripEpochChurn
         expr: max by (job) (increase(onetrip_epochs_total[10m]) / ignoring (site) (onetrip_partitions > 0)) > 20
         for: 5m

@@ -139,6 +139,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'onetrip_link_degraded{site="tokyo",peer_site="milan",instance="a"}', values: 1x40}
+      - {series: 'onetrip_link_degraded{site="tokyo",peer_site="milan",instance="b"}', values: 0x40}
+      - {series: 'onetrip_link_degraded{site="tokyo",peer_site="oregon",instance="a"}', values: 0x17 1x22}
+    alert_rule_test:
+      - alertname: OnetripLinkDegraded
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: tokyo, peer_site: milan}
+            exp_annotations: {summary: "The link from tokyo to milan is far slower than its baseline."}
+
+  - interval: 1m
+    input_series:
       - {series: 'onetrip_epochs_total{job="x"}', values: 0+3x40}
       - {series: 'onetrip_partitions{job="x",site="tokyo"}', values: 1x40}
       - {series: 'onetrip_epochs_total{job="y"}', values: 0+3x40}

@@ -118,6 +118,16 @@ func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, 
 	}, nil
 }
 
+// GetPredictionInput is GetSynthesisInput for a prediction of the current latency. In that, a cut link keeps its last
+// round trip. Here a link that is 0 in currentRoundTrips gets the round trip through its best relay, in place.
+func (p *Partition) GetPredictionInput(live knowledge.SiteSet, currentRoundTrips [][]time.Duration) (synthesis.Input, error) {
+	input, err := p.GetSynthesisInput(live)
+	if err == nil && estimateRelayedRoundTrips(currentRoundTrips, live) {
+		input.RoundTrips = currentRoundTrips
+	}
+	return input, err
+}
+
 // estimateRelayedRoundTrips gives each unmeasured link between sites, such as one that was cut before a restart, the
 // round trip through its best relay. It returns false if a link has none.
 func estimateRelayedRoundTrips(roundTrips [][]time.Duration, sites knowledge.SiteSet) bool {

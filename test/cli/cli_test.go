@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -10,7 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/storage/store"
+	"github.com/vurelia/onetrip/internal/storage/store/storetest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -98,23 +97,9 @@ func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
 	d.expectOutput(1, "oregon has halted", verify...)
 }
 
-// replaceStoredValue changes the seat in the store of a stopped node through its API, so that every checksum is valid.
+// replaceStoredValue changes the seat in the store of a stopped node.
 func (d *deployment) replaceStoredValue(site string) {
-	const old, replacement = seatValue, "carol"
-	rows, header, err := store.Open(filepath.Join(d.directory, site, "partition-0"), store.Options{})
-	testutil.RequireNoError(d.t, err)
-	var writes []store.Write
-	rows.Scan(nil, nil, func(key, value []byte) bool {
-		if bytes.Contains(value, []byte(old)) {
-			writes = append(writes, store.Write{Key: string(key), Value: bytes.ReplaceAll(value, []byte(old), []byte(replacement))})
-		}
-		return true
-	})
-	if len(writes) != 1 {
-		d.t.Fatalf("%d rows at %s contain %q, expected 1", len(writes), site, old)
-	}
-	rows.Apply(writes, header)
-	testutil.RequireNoError(d.t, rows.Close())
+	storetest.ReplaceValue(d.t, filepath.Join(d.directory, site, "partition-0"), seatValue, "carol")
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {

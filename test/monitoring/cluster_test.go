@@ -2,6 +2,7 @@ package monitoring
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"os/exec"
@@ -26,7 +27,7 @@ const (
 	waitTimeout = time.Minute
 )
 
-// secureCluster has three sites roundTrip apart, with TLS and a login.
+// secureCluster has TLS and a login. Its default topology has three sites roundTrip apart.
 type secureCluster struct {
 	*clustertest.Cluster
 	t           *testing.T
@@ -35,7 +36,7 @@ type secureCluster struct {
 
 func startCluster(t *testing.T, options localcluster.Options) *secureCluster {
 	t.Helper()
-	options.Topology, options.IsSecure = clustertest.NewTopology(3, roundTrip), true
+	options.Topology, options.IsSecure = cmp.Or(options.Topology, clustertest.NewTopology(3, roundTrip)), true
 	cluster := clustertest.Start(t, options)
 	credentials, err := localcluster.LoadCredentials(cluster.GetDataDirectory())
 	testutil.RequireNoError(t, err)

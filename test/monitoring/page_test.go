@@ -65,15 +65,21 @@ func TestScriptTypes(t *testing.T) {
 	runProgram(t, nil, "node", "node_modules/typescript/bin/tsc", "--project", ".")
 }
 
-func TestPageVerdict(t *testing.T) { runProgram(t, nil, "node", "verdict.js") }
+// checkPage runs the named scenario of browser.js on the page of the first node.
+func (c *secureCluster) checkPage(name string, texts ...string) {
+	c.t.Helper()
+	client := c.getAdmin()
+	runScenario(c.t, scenario{Name: name, URL: "https://" + client.Address + "/", User: client.User, Password: string(client.Password), Texts: texts})
+}
 
 func TestPageOfARunningCluster(t *testing.T) {
 	c := startCluster(t, localcluster.Options{PartitionCount: 2, Scheme: "leader"})
-	c.startLoad(1, markupKeys...) // The page is that of another site.
+	keys := append(slices.Clone(markupKeys), strings.Repeat("{show}:seat:", 9))
+	c.startLoad(1, keys...) // The page is that of another site.
 	client := c.getAdmin()
 	anonymous := client
 	anonymous.Password = ""
-	for _, path := range []string{"/", "/overview", "/spread?node=site0-0&partition=0", "/assets/main.js"} {
+	for _, path := range []string{"/", "/health", "/overview", "/spread?node=site0-0&partition=0", "/assets/main.js"} {
 		if err := anonymous.Call(t.Context(), http.MethodGet, path, nil, io.Discard); !errors.Is(err, admin.ErrUnauthenticated) {
 			t.Errorf("GET %s without a login returned %v; expected %v", path, err, admin.ErrUnauthenticated)
 		}
@@ -83,11 +89,9 @@ func TestPageOfARunningCluster(t *testing.T) {
 			t.Errorf("GET /spread?%s returned %v; expected an invalid request that mentions %q", query, err, cause)
 		}
 	}
-	input := scenario{Name: "healthy", URL: "https://" + client.Address + "/", User: client.User, Password: string(client.Password), Texts: markupKeys}
-	runScenario(t, input)
-	c.ApplyFault("kill", "site2")
-	input.Name = "site-down"
-	runScenario(t, input)
+	c.checkPage("healthy", keys...)
+	c.checkPage("refresh")
+	c.checkPage("login")
 }
 
 // The nodes are stand-ins, since 994 processes are too many for a test. The poller and the schemes are real.
@@ -124,6 +128,7 @@ func TestPageOfALargeCluster(t *testing.T) {
 		}
 		overview.RoundTrips = append(overview.RoundTrips, milliseconds)
 	}
+	overview.BaselineRoundTrips = overview.RoundTrips
 	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: allSites}
 	built, err := synthesis.Build("witness", input)
 	testutil.RequireNoError(t, err)

@@ -147,7 +147,8 @@ func (a *assessment) addNodeConditions() {
 }
 
 func (a *assessment) addLinkConditions() {
-	var cutNames, degradedNames, delays []string
+	var cutNames, degradedNames []string
+	var slowest Link
 	var cutEnds, degradedEnds knowledge.SiteSet
 	for _, link := range a.result.Links {
 		name := link.Sites[0] + "–" + link.Sites[1]
@@ -155,7 +156,9 @@ func (a *assessment) addLinkConditions() {
 			cutNames, cutEnds = append(cutNames, name), cutEnds|link.ends
 		} else {
 			degradedNames, degradedEnds = append(degradedNames, name), degradedEnds|link.ends
-			delays = append(delays, fmt.Sprintf("%s %.0f ms (normally %.0f)", name, link.RoundTrip+link.Jitter, link.Baseline))
+			if link.RoundTrip+link.Jitter > slowest.RoundTrip+slowest.Jitter {
+				slowest = link
+			}
 		}
 	}
 	describeLinks := func(names []string) string {
@@ -164,7 +167,8 @@ func (a *assessment) addLinkConditions() {
 	if cutEnds != 0 {
 		a.addCondition(KindCutLinks, SeverityWarning, cutEnds, describeLinks(cutNames)+" cut", "Both ends run. Their data needs a relay through a third site.")
 	}
-	detail := "Packet loss, congestion or a longer route slows the round trips: " + formatList(delays) + "."
+	detail := fmt.Sprintf("Look for packet loss, congestion or a longer route. A slow round trip from %s to %s takes %.0f ms instead of %.0f.",
+		slowest.Sites[0], slowest.Sites[1], slowest.RoundTrip+slowest.Jitter, slowest.Baseline)
 	if causes := a.findSites(SiteDegraded); causes != 0 {
 		a.addCondition(KindDegradedLinks, SeverityWarning, causes, "the network of "+a.formatSites(causes)+" is degraded", detail)
 	} else if degradedEnds != 0 {

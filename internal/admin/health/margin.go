@@ -23,7 +23,7 @@ type VoterState struct {
 	IsServing bool `json:"serving"`
 }
 
-// PartitionMargin lists a partition's replicas on other nodes than those that would stop.
+// PartitionMargin is the result of ComputeMargin for some replicas of a partition.
 type PartitionMargin struct {
 	ID int `json:"id"`
 	// Voters are the nodes whose replicas vote, have caught up and reach a majority of such sites.
@@ -51,7 +51,7 @@ type UnusableReplica struct {
 	Reason string `json:"reason"`
 }
 
-// Voter is a replica on a node that would keep running.
+// Voter is a replica that may count towards a majority.
 type Voter struct {
 	VoterState
 	Node string
@@ -59,7 +59,7 @@ type Voter struct {
 }
 
 // ComputeMargin counts the caught-up voters. If those are a majority, it leaves out any that reaches a
-// majority only through the stopping nodes or through replicas that do not count.
+// majority only through sites that are not in replicas, or do not count.
 func ComputeMargin(id int, replicas []Voter, majority int) PartitionMargin {
 	var caughtUp, voters knowledge.SiteSet
 	var links knowledge.Matrix

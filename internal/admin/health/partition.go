@@ -184,7 +184,7 @@ func (a *assessment) explainRefusal(p *Partition, reports []observedReplica) Con
 			missing = a.silentSites // The other replicas may only be unpolled.
 		}
 		return a.newCondition(KindNoMajority, SeverityCritical, missing, "no majority without "+a.formatSites(missing),
-			fmt.Sprintf("A write needs %d of the %d sites. Start or reconnect %d more. %s",
+			fmt.Sprintf("A write needs %d of the %d sites. Start or reconnect %d more. If the missing sites run, they may be serving, so ask one of their nodes. %s",
 				a.majority, len(a.Sites), a.majority-len(a.Sites)+missing.Count(), a.describeRebootQuorum()))
 	case p.Epoch == 0:
 		return a.newCondition(KindUninitialized, SeverityCritical, missing, "no reachable replica is initialized",
@@ -204,6 +204,6 @@ func (a *assessment) explainRefusal(p *Partition, reports []observedReplica) Con
 }
 
 func (a *assessment) describeRebootQuorum() string {
-	return fmt.Sprintf("If a majority then depends on a rebooted site, %d sites must be connected, or it needs 'onetrip trust-disk'.",
+	return fmt.Sprintf("A majority that depends on a rebooted site needs %d connected sites, or 'onetrip trust-disk'.",
 		min(len(a.Sites), knowledge.GetUnverifiedQuorumSize(len(a.Sites))))
 }

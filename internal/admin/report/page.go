@@ -36,7 +36,8 @@ func (r *Reporter) getOverview(ctx context.Context, _ struct{}) (statuspage.Over
 	v := r.node.GetView()
 	own, input := v.Cluster.Nodes[v.Self], r.buildInput(v, v.Placement.GetPartitionIDs())
 	return statuspage.Overview{
-		Cluster: v.Cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: input.Delays.RoundTrips, Summary: r.poller.GetSummary(ctx, input),
+		Cluster: v.Cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: input.Delays.RoundTrips, BaselineRoundTrips: input.Delays.Baseline,
+		Summary: r.poller.GetSummary(ctx, input),
 	}, nil
 }
 
@@ -59,7 +60,8 @@ func (r *Reporter) TraceScheme(_ context.Context, id placement.PartitionID) (sta
 	if configuration == nil {
 		return statuspage.SchemeTrace{}, fmt.Errorf("%w: the replica of partition %d knows no epoch", admin.ErrUnavailable, id)
 	}
-	input, err := local.GetSynthesisInput(configuration.Scheme.Live)
+	roundTrips, _ := r.clock.GetCurrentRoundTrips()
+	input, err := local.GetPredictionInput(configuration.Scheme.Live, roundTrips)
 	if err != nil {
 		return statuspage.SchemeTrace{}, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	}

@@ -91,7 +91,8 @@ func (r *Reporter) DescribePartition(_ context.Context, id placement.PartitionID
 	}
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
 	described.IsFallback, described.Coordinator = configuration.IsFallback, v.Cluster.Sites[configuration.Coordinator].Name
-	if input, err := local.GetSynthesisInput(configuration.Scheme.Live); err == nil {
+	roundTrips, _ := r.clock.GetCurrentRoundTrips()
+	if input, err := local.GetPredictionInput(configuration.Scheme.Live, roundTrips); err == nil {
 		prediction, site := synthesis.Predict(&configuration.Scheme, input), v.Cluster.GetSite(v.Self)
 		cold, contended := prediction.SiteLatencies[site], prediction.ContendedSiteLatencies[site]
 		described.ConflictRate = input.ConflictRate

@@ -19,6 +19,8 @@ type Overview struct {
 	Site    string `json:"site"`
 	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64 `json:"rtt_ms"`
+	// BaselineRoundTrips is health.Delays.Baseline.
+	BaselineRoundTrips [][]float64 `json:"baseline_rtt_ms"`
 	Summary
 }
 

@@ -30,7 +30,7 @@ export const createLabel = (x, y, classes, text) => createSvg("text", { x, y, cl
 export const createLine = (x1, y1, x2, y2, classes) => createSvg("line", { x1, y1, x2, y2, class: classes });
 
 /** @type {(...titles: string[]) => HTMLElement} */
-export const createHeaderRow = (...titles) => createHtml("tr", {}, ...titles.map((title) => createHtml("th", { title }, title)));
+export const createHeaderRow = (...titles) => createHtml("tr", {}, ...titles.map((title) => createHtml("th", { title }, createHtml("span", {}, title))));
 
 /** @type {(id: string) => Element} */
 export function getElement(id) {
@@ -40,31 +40,14 @@ export function getElement(id) {
 }
 
 /**
- * Replaces the buttons of a group, and keeps the keyboard focus at its index.
- * @param {string} id
- * @param {{label: string, isSelected: boolean, onSelect: () => void, attributes?: Attributes}[]} choices
+ * Returns round values from 0 to at least maximum, in at most stepCount steps.
+ * @type {(maximum: number, stepCount: number) => number[]}
  */
-export function renderButtons(id, choices) {
-  const group = getElement(id);
-  const focusIndex = [...group.children].findIndex((button) => button === document.activeElement);
-  const buttons = choices.map(({ label, isSelected, onSelect, attributes }) => {
-    const button = createHtml("button", { "aria-pressed": isSelected, ...attributes }, label);
-    button.addEventListener("click", onSelect);
-    return button;
-  });
-  group.replaceChildren(...buttons);
-  buttons[focusIndex]?.focus({ preventScroll: true });
-}
-
-/**
- * Returns round values from 0 to at least maximum.
- * @type {(maximum: number) => number[]}
- */
-export function listTicks(maximum) {
-  const least = Math.max(maximum, 1) / 6;
+export function listTicks(maximum, stepCount) {
+  const least = Math.max(maximum, 1) / stepCount;
   const magnitude = 10 ** Math.floor(Math.log10(least));
   const step = magnitude * ([1, 2, 2.5, 5].find((factor) => factor * magnitude >= least) ?? 10);
-  return Array.from({ length: Math.ceil((6 * least) / step) + 1 }, (_, index) => Number((index * step).toPrecision(6)));
+  return Array.from({ length: Math.ceil((stepCount * least) / step) + 1 }, (_, index) => Number((index * step).toPrecision(6)));
 }
 
 /** @type {<T>(items: T[], getValue: (item: T) => number) => number} */
@@ -81,3 +64,9 @@ export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${cou
 
 /** @type {(name: string) => string} */
 export const truncateName = (name) => (name.length > 15 ? `${name.slice(0, 14)}…` : name);
+
+/**
+ * Returns about the greatest width in pixels of a truncated name in a chart.
+ * @type {(name: string) => number}
+ */
+export const estimateNameWidth = (name) => 8.5 * truncateName(name).length;

@@ -1,10 +1,11 @@
 // Polls the node, keeps the user's selection, and renders the page.
 
-import { formatCount, getElement, renderButtons, sumValues } from "./dom.js";
-import { classifyCluster, classifyPartition } from "./health.js";
+import { createHtml, formatCount, getElement, sumValues } from "./dom.js";
+import { classifyCluster, createConditions, createMargin, severityColours } from "./health.js";
 import { recordHistory, renderLatency } from "./latency.js";
 import { renderMap } from "./map.js";
-import { renderDelays, renderHotKeys, renderSites, renderTotals } from "./tables.js";
+import { pauseIfSelected, renderChildren } from "./patch.js";
+import { renderDelays, renderHotKeys, renderTotals } from "./tables.js";
 import { describeSpread, renderTimeline } from "./timeline.js";
 
 const pollIntervalMs = 2000;
@@ -13,10 +14,10 @@ const requestTimeoutMs = 8000;
 const traceLifetimeMs = 10_000;
 
 /** @type {[OperationClass, string][]} */
-const classLabels = [["write", "writes"], ["contended_write", "contended"], ["read", "reads"]];
+const classLabels = [["any_write", "writes"], ["contended_write", "contended"], ["read", "reads"]];
 
 const selection = { site: -1, partition: -1, operationClass: classLabels[0][0] };
-/** The last request for a scheme's trace. key names its partition and epoch. */
+/** The last request for a scheme's trace. key names its partition, its epoch and the faulty links. */
 let traced = { key: "", time: 0, trace: /** @type {SchemeTrace | undefined} */ (undefined), error: "" };
 /** @type {Overview | undefined} */
 let latestOverview;
@@ -39,11 +40,11 @@ const getSelectedPartition = ({ partitions }) =>
 /** @type {(overview: Overview) => Promise<void>} */
 async function updateTrace(overview) {
   const partition = getSelectedPartition(overview);
-  const key = `${partition?.id}@${partition?.epoch}`;
+  const key = `${partition?.id}@${partition?.epoch} ${overview.health.links.map(({ sites }) => sites)}`;
   if (key === traced.key && Date.now() - traced.time < traceLifetimeMs) return;
   const request = (traced = { ...traced, key, time: Date.now() });
   try {
-    if (!partition?.epoch) throw new Error("no replica has reported an epoch");
+    if (partition?.writes !== "commit") throw new Error("No serving replica has reported.");
     selection.partition = partition.id;
     const query = new URLSearchParams({ node: partition.node, partition: String(partition.id) });
     request.trace = /** @type {SchemeTrace} */ (await fetchDocument(`spread?${query}`));
@@ -53,29 +54,67 @@ async function updateTrace(overview) {
   renderPage();
 }
 
-/** @type {(change: Partial<typeof selection>) => void} */
-function changeSelection(change) {
-  Object.assign(selection, change);
+/**
+ * Applies the data attribute of the clicked element to the selection.
+ * @type {(event: MouseEvent) => void}
+ */
+function handleClick({ target }) {
+  const element = target instanceof Element ? target.closest("[data-site], [data-partition], [data-class]") : null;
+  if (!element || !latestOverview) return;
+  selection.site = Number(element.getAttribute("data-site") ?? selection.site);
+  selection.partition = Number(element.getAttribute("data-partition") ?? selection.partition);
+  selection.operationClass = /** @type {OperationClass | null} */ (element.getAttribute("data-class")) ?? selection.operationClass;
+  getSelection()?.removeAllRanges(); // A paused card would not show the effect.
   renderPage();
-  if (latestOverview) void updateTrace(latestOverview);
+  void updateTrace(latestOverview);
+}
+
+/** @type {(label: string, isSelected: boolean, attributes: import("./dom.js").Attributes) => HTMLElement} */
+const createButton = (label, isSelected, attributes) => createHtml("button", { "aria-pressed": isSelected, ...attributes }, label);
+
+/** @type {(partition: Partition | undefined, siteName: string) => string} */
+function describeMissingSpread(partition, siteName) {
+  if (partition?.writes === "refused") return `Writes to partition ${partition.id} are refused: ${partition.summary}.`;
+  return traced.trace ? `${siteName} does not vote in this partition.` : traced.error;
 }
 
 /** @type {(overview: Overview) => void} */
 function renderSpread(overview) {
   const names = overview.sites.map(({ name }) => name);
   const client = selection.site >= 0 ? selection.site : Math.max(0, names.indexOf(overview.site));
-  const { trace } = traced;
+  const partition = getSelectedPartition(overview);
+  const trace = partition?.writes === "commit" ? traced.trace : undefined;
   const spread = trace?.spreads.find(({ site }) => site === client);
-  renderButtons("site-buttons", names.map((label, site) => ({ label, isSelected: site === client, onSelect: () => changeSelection({ site }) })));
-  renderMap(overview, client, trace, (site) => changeSelection({ site }));
+  getElement("spread-card").classList.toggle("without-spread", !spread);
+  renderChildren("site-buttons", ...names.map((name, site) => createButton(name, site === client, { "data-site": site })));
+  renderMap(overview, client, spread);
   renderTimeline(spread, names);
-  const absence = trace ? `${names[client]} does not vote in this partition. Its clients are served from the nearest site that does.` : traced.error;
-  getElement("spread-summary").textContent = spread ? describeSpread(spread, names) : absence;
-  getElement("scheme").textContent = trace
+  renderChildren("spread-summary", spread ? describeSpread(spread, names) : describeMissingSpread(partition, names[client]));
+  renderChildren("scheme", trace
     ? `Partition ${selection.partition}, epoch ${trace.epoch}: ${trace.scheme}${trace.has_early_votes ? " with early votes" : ""} (policy ${trace.policy})`
-    : "";
+    : "");
   getElement("scheme").setAttribute("title", trace?.reason ?? "");
 }
+
+/** @type {(overview: Overview) => void} */
+function renderSites(overview) {
+  renderChildren("class-buttons", ...classLabels.map(([name, label]) => createButton(label, name === selection.operationClass, { "data-class": name })));
+  renderLatency(overview, selection.operationClass);
+}
+
+/** @type {(overview: Overview) => void} */
+function renderPartitions(overview) {
+  const selected = getSelectedPartition(overview);
+  renderChildren("partitions", ...overview.partitions.map(({ id, severity, summary }) =>
+    createButton(String(id), id === selected?.id, { "data-partition": id, class: severityColours[severity], title: `Partition ${id}: ${summary}` })));
+  renderChildren("partition-summary", selected ? `Partition ${selected.id}: ${selected.summary}` : "");
+}
+
+/** The function that renders each card, by the id of the card. */
+const cardRenderers = {
+  totals: renderTotals, "sites-card": renderSites, "spread-card": renderSpread,
+  "keys-card": renderHotKeys, "delays-card": renderDelays, "partitions-card": renderPartitions,
+};
 
 function renderPage() {
   const overview = latestOverview;
@@ -83,33 +122,23 @@ function renderPage() {
   const nodeCount = sumValues(overview.sites, ({ node_count }) => node_count);
   const sampling = overview.polled_node_count < nodeCount ? `, ${overview.polled_node_count} polled at a time` : "";
   document.title = `Onetrip ${overview.cluster}`;
-  getElement("cluster").textContent = overview.cluster;
-  getElement("source").textContent = `${formatCount(nodeCount, "node")}${sampling} · last 5 s · seen from ${overview.node}`;
-  renderTotals(overview);
-  renderSpread(overview);
-  renderButtons("class-buttons", classLabels.map(([operationClass, label]) =>
-    ({ label, isSelected: operationClass === selection.operationClass, onSelect: () => changeSelection({ operationClass }) })));
-  renderLatency(overview, selection.operationClass);
-  renderHotKeys(overview);
-  renderDelays(overview);
-  renderButtons("partitions", overview.partitions.map((partition) => {
-    const { colour, text } = classifyPartition(partition, overview);
-    return {
-      label: String(partition.id),
-      isSelected: partition.id === selection.partition,
-      onSelect: () => changeSelection({ partition: partition.id }),
-      attributes: { class: colour, title: `Partition ${partition.id}: ${text}` },
-    };
-  }));
-  renderSites(overview);
+  renderChildren("cluster", overview.cluster);
+  renderChildren("source", `${formatCount(nodeCount, "node")}${sampling} · last 5 s · seen from ${overview.node}`);
+  for (const [id, renderCard] of Object.entries(cardRenderers)) {
+    if (!pauseIfSelected(id)) renderCard(overview);
+  }
 }
 
-/** @type {(health: import("./health.js").Health, isOutdated: boolean) => void} */
-function renderHealth({ colour, text }, isOutdated) {
-  const element = getElement("health");
-  element.className = colour;
-  if (element.textContent !== text) element.textContent = text; // A screen reader announces each assignment.
-  document.querySelector("main")?.classList.toggle("outdated", isOutdated);
+/**
+ * The verdict never pauses for a selection. health is undefined while the node does not answer.
+ * @type {(verdict: {colour: string, text: string}, health?: Health) => void}
+ */
+function renderVerdict({ colour, text }, health) {
+  getElement("verdict").setAttribute("class", colour);
+  renderChildren("health", text);
+  renderChildren("conditions", ...(health ? createConditions(health) : []));
+  renderChildren("margin", ...(health ? createMargin(health) : []));
+  document.querySelector("main")?.classList.toggle("outdated", !health);
 }
 
 async function pollOverview() {
@@ -117,14 +146,16 @@ async function pollOverview() {
     if (document.hidden) return;
     latestOverview = /** @type {Overview} */ (await fetchDocument("overview"));
     recordHistory(latestOverview);
-    renderHealth(classifyCluster(latestOverview), false);
+    renderVerdict(classifyCluster(latestOverview), latestOverview.health);
     renderPage();
     void updateTrace(latestOverview);
   } catch (error) {
-    renderHealth({ colour: "bad", text: `No update from this node: ${describeError(error)}` }, true);
+    renderVerdict({ colour: "bad", text: `No update from this node: ${describeError(error)}` });
   } finally {
     setTimeout(pollOverview, pollIntervalMs);
   }
 }
 
+addEventListener("click", handleClick);
+addEventListener("resize", renderPage);
 void pollOverview();

@@ -1,11 +1,13 @@
 // The sites on an ellipse, with the messages of one write between them.
 
-import { createLabel, createLine, createSvg, formatNumber, getElement, sumValues, truncateName } from "./dom.js";
+import { createLabel, createLine, createSvg, estimateNameWidth, formatNumber, getElement, sumValues, truncateName } from "./dom.js";
+import { severityColours, siteStateLabels } from "./health.js";
+import { renderChildren } from "./patch.js";
 
 /** @typedef {{x: number, y: number}} Point */
 
-const centre = { x: 280, y: 190 };
-const radius = { x: 205, y: 145 };
+/** The space around the ellipse, for the labels. */
+const margin = { x: 52, y: 56 };
 /** The animation shows one write in this time, and then pauses until loopSeconds. */
 const writeSeconds = 2.4;
 const loopSeconds = 3;
@@ -36,7 +38,7 @@ function findShortestTour(roundTrips) {
 let layout = { linkCount: -1, points: /** @type {Point[]} */ ([]) };
 
 /**
- * Spaces the sites half evenly, and half by their round trips.
+ * Spaces the sites on the unit circle half evenly, and half by their round trips.
  * @param {number[][]} roundTrips
  * @returns {Point[]}
  */
@@ -49,7 +51,7 @@ function getSitePoints(roundTrips) {
   layout = { linkCount, points: [] };
   let angle = -Math.PI / 2;
   tour.forEach((site, index) => {
-    layout.points[site] = { x: centre.x + radius.x * Math.cos(angle), y: centre.y + radius.y * Math.sin(angle) };
+    layout.points[site] = { x: Math.cos(angle), y: Math.sin(angle) };
     angle += Math.PI * (gaps[index] / totalGap + 1 / tour.length);
   });
   return layout.points;
@@ -101,31 +103,34 @@ function createWritePaths(spread, points) {
 /**
  * @param {Overview} overview
  * @param {number} client the chosen site
- * @param {SchemeTrace | undefined} trace
- * @param {(site: number) => void} onSelect
+ * @param {Spread | undefined} spread
  */
-export function renderMap(overview, client, trace, onSelect) {
-  const points = getSitePoints(overview.rtt_ms);
-  const spread = trace?.spreads.find(({ site }) => site === client);
+export function renderMap(overview, client, spread) {
+  const figure = getElement("map");
+  const [width, height] = [figure.clientWidth, Math.min(350, figure.clientWidth + 20)];
+  figure.setAttribute("height", String(height));
+  const points = getSitePoints(overview.baseline_rtt_ms).map(({ x, y }) =>
+    ({ x: width / 2 + x * Math.min(210, width / 2 - margin.x), y: height / 2 + y * (height / 2 - margin.y) }));
   const origin = spread?.origin ?? client;
   const links = points.flatMap((from, index) => points.slice(0, index).map((to) => createLine(from.x, from.y, to.x, to.y, "grid")));
   const sites = points.map((point, site) => {
+    const { name, state, severity } = overview.sites[site];
     const step = spread?.steps.find((candidate) => candidate.site === site);
-    const isOut = trace !== undefined && !trace.spreads.some((candidate) => candidate.site === site);
-    const colour = isOut ? "bad" : step?.is_acceptor || site === client ? "acceptor" : step?.witnessed.length ? "witness" : "spare";
-    const roles = [site === client && "client", site !== client && site === origin && "delegate", isOut && "not voting"].filter(Boolean);
-    const side = point.y < centre.y ? -1 : 1;
-    const circle = createSvg("circle", { cx: point.x, cy: point.y, r: 11, class: `site ${colour} ${site === client ? "client" : ""}` });
-    circle.addEventListener("click", () => onSelect(site));
-    const labelX = point.x + (point.x - centre.x) / 8;
-    const name = truncateName(overview.sites[site].name);
-    return createSvg("g", {}, circle, createLabel(labelX, point.y + side * 24, "middle strong outlined", roles.length ? `${name} (${roles.join(", ")})` : name));
+    const colour = !step ? severityColours[severity] : step.is_acceptor || site === client ? "acceptor" : step.witnessed.length ? "witness" : "spare";
+    const role = state !== "voting" ? siteStateLabels[state] : site === client ? "client" : site === origin ? "delegate" : "";
+    const halfWidth = estimateNameWidth(name) / 2;
+    const labelX = Math.max(halfWidth, Math.min(width - halfWidth, point.x));
+    const labelY = point.y + (point.y >= height / 2 ? 24 : role ? -39 : -24);
+    return createSvg("g", { "data-site": site },
+      createSvg("circle", { cx: point.x, cy: point.y, r: 11, class: `site ${colour} ${site === client ? "client" : ""}` }),
+      createLabel(labelX, labelY, "middle strong outlined", truncateName(name)), createLabel(labelX, labelY + 15, "middle minor outlined", role));
   });
-  const delays = points.flatMap((point, site) => {
+  // A narrow map has no space for the round trips.
+  const delays = width < 420 ? [] : points.flatMap((point, site) => {
     const [roundTrip, from] = [overview.rtt_ms[origin][site], points[origin]];
-    const [x, y] = [0.42 * from.x + 0.58 * point.x, 0.42 * from.y + 0.58 * point.y];
+    const [x, y] = [0.38 * from.x + 0.62 * point.x, 0.38 * from.y + 0.62 * point.y];
     const background = createSvg("rect", { x: x - 27, y: y - 10, width: 54, height: 20, rx: 10, class: "badge" });
     return roundTrip > 0 ? [background, createLabel(x, y, "middle", `${formatNumber(roundTrip)} ms`)] : [];
   });
-  getElement("map").replaceChildren(...links, ...(spread ? createWritePaths(spread, points) : []), ...sites, ...delays);
+  renderChildren("map", ...[links, spread ? createWritePaths(spread, points) : [], delays, sites].map((layer) => createSvg("g", {}, ...layer)));
 }

@@ -1,17 +1,15 @@
-// The totals, and the tables of keys, round trips and sites.
+// The totals, and the tables of keys and round trips.
 
-import { createHeaderRow, createHtml, createSvg, formatNumber, getElement, sumValues } from "./dom.js";
+import { createHeaderRow, createHtml, createSvg, formatNumber, sumValues } from "./dom.js";
 import { getMeanFloors } from "./latency.js";
-
-/** @type {(site: Site) => number} */
-const getWriteRate = ({ latencies }) => latencies.write.rate + latencies.contended_write.rate;
+import { renderChildren } from "./patch.js";
 
 /**
  * Rounds down, so that 100% means all.
  * @type {(sites: Site[]) => string}
  */
 function formatOneTripShare(sites) {
-  const share = sumValues(sites, ({ one_trip_rate }) => one_trip_rate) / sumValues(sites, getWriteRate);
+  const share = sumValues(sites, ({ one_trip_rate }) => one_trip_rate) / sumValues(sites, ({ latencies }) => latencies.any_write.rate);
   return Number.isNaN(share) ? "–" : `${Math.floor(1000 * share + 1e-6) / 10}%`;
 }
 
@@ -20,12 +18,12 @@ export function renderTotals({ sites }) {
   /** @type {(title: string, value: string, unit: string, colour?: string) => HTMLElement} */
   const createTotal = (title, value, unit, colour = "") =>
     createHtml("div", {}, createHtml("dt", {}, title), createHtml("dd", { class: colour }, value, createHtml("small", {}, unit)));
-  const floors = getMeanFloors(sites, "write", "p50_ms");
+  const floors = getMeanFloors(sites, "any_write", "p50_ms");
   const refusalRate = sumValues(sites, ({ refusal_rate }) => refusal_rate);
-  getElement("totals").replaceChildren(
+  renderChildren("totals",
     createTotal("In one round trip", formatOneTripShare(sites), "of writes"),
-    createTotal("Median uncontended write", Number.isNaN(floors) ? "–" : floors.toFixed(2), "floors"),
-    createTotal("Writes", formatNumber(sumValues(sites, getWriteRate)), "a second"),
+    createTotal("Median write", Number.isNaN(floors) ? "–" : floors.toFixed(2), "floors"),
+    createTotal("Writes", formatNumber(sumValues(sites, ({ latencies }) => latencies.any_write.rate)), "a second"),
     createTotal("Reads", formatNumber(sumValues(sites, ({ latencies }) => latencies.read.rate)), "a second"),
     createTotal("Refused or unknown", formatNumber(refusalRate), "a second", refusalRate > 0 ? "bad" : ""));
 }
@@ -38,40 +36,28 @@ export function renderHotKeys({ hot_keys }) {
     const bar = createSvg("svg", { "aria-hidden": true },
       createSvg("rect", { width: writeWidth, height: "100%", class: "filled write" }),
       createSvg("rect", { x: writeWidth, width: readWidth, height: "100%", class: "filled read" }));
-    return createHtml("tr", {}, createHtml("td", { title: name }, name),
-      ...[bar, formatNumber(writes_per_second), formatNumber(reads_per_second)].map((cell) => createHtml("td", {}, cell)));
+    return createHtml("tr", {}, createHtml("td", {}, createHtml("code", {}, name), bar),
+      ...[writes_per_second, reads_per_second].map((rate) => createHtml("td", {}, formatNumber(rate))));
   });
-  const placeholder = createHtml("tr", {}, createHtml("th", { colspan: 4 }, "No key stands out."));
-  getElement("keys").replaceChildren(...(rows.length > 0 ? [createHeaderRow("key", "", "writes/s", "reads/s"), ...rows] : [placeholder]));
+  const placeholder = createHtml("tr", {}, createHtml("th", { colspan: 3 }, "No key stands out."));
+  renderChildren("keys", ...(rows.length > 0 ? [createHeaderRow("key", "writes/s", "reads/s"), ...rows] : [placeholder]));
 }
 
 /** @type {(overview: Overview) => void} */
-export function renderDelays({ sites, rtt_ms }) {
+export function renderDelays({ sites, rtt_ms, health }) {
   const highestDelay = Math.max(...rtt_ms.flat());
-  const rows = rtt_ms.map((row, from) => {
-    const distances = row.map((roundTrip) => (roundTrip > 0 ? Math.abs(roundTrip - sites[from].floor_ms) : Infinity));
-    const floorSite = sites[from].floor_ms > 0 ? distances.indexOf(Math.min(...distances)) : -1;
-    return createHtml("tr", {}, createHtml("th", { title: sites[from].name }, sites[from].name), ...row.map((roundTrip, to) => {
-      const cell = createHtml("td", { class: to === floorSite && roundTrip > 0 ? "is-floor" : "" }, from === to ? "" : roundTrip > 0 ? formatNumber(roundTrip) : "?");
-      cell.style.setProperty("--share", String(roundTrip / highestDelay || 0));
-      return cell;
-    }));
-  });
-  getElement("delays").replaceChildren(createHeaderRow("", ...sites.map(({ name }) => name)), ...rows);
-}
-
-/** @type {(overview: Overview) => void} */
-export function renderSites({ sites, partitions }) {
-  const known = partitions.filter(({ epoch }) => epoch > 0);
-  const rows = sites.map((site) => {
-    const votingCount = known.filter(({ live_sites }) => live_sites.includes(site.name)).length;
-    /** @type {(count: number, total: number, title: string) => HTMLElement} */
-    const createShare = (count, total, title) =>
-      createHtml("td", { class: count === total ? "" : count > 0 ? "warning" : "bad", title }, `${count} of ${total}`);
-    return createHtml("tr", {}, createHtml("td", { title: site.name }, site.name),
-      createShare(votingCount, known.length, ""),
-      createShare(site.node_count - site.unreachable_nodes.length, site.node_count, site.unreachable_nodes.map((node) => `${node} does not answer`).join("\n")),
-      ...[formatNumber(getWriteRate(site)), formatNumber(site.latencies.read.rate), formatOneTripShare([site])].map((text) => createHtml("td", {}, text)));
-  });
-  getElement("sites").replaceChildren(createHeaderRow("site", "votes in", "nodes up", "writes/s", "reads/s", "one trip"), ...rows);
+  const names = sites.map(({ name }) => name);
+  /** @type {(from: number, to: number) => HTMLElement} */
+  const createCell = (from, to) => {
+    if (from === to) return createHtml("td");
+    const link = health.links.find((candidate) => candidate.sites.includes(names[from]) && candidate.sites.includes(names[to]));
+    if (link?.cut) return createHtml("td", { class: "bad" }, "cut");
+    const text = rtt_ms[from][to] > 0 ? String(Math.round(rtt_ms[from][to])) : "?";
+    if (link) return createHtml("td", { class: "warning", title: `normally ${link.baseline_ms} ms; the jitter is ${link.jitter_ms} ms` }, text);
+    const cell = createHtml("td", {}, text);
+    cell.style.setProperty("--share", String(rtt_ms[from][to] / highestDelay || 0));
+    return cell;
+  };
+  renderChildren("delays", createHeaderRow("", ...names),
+    ...names.map((name, from) => createHtml("tr", {}, createHtml("th", {}, name), ...names.map((_, to) => createCell(from, to)))));
 }

@@ -1,8 +1,9 @@
 // One write over time, with a row for each site, and the same in words.
 
-import { createLabel, createLine, createSvg, formatNumber, getElement, listTicks, truncateName } from "./dom.js";
+import { createLabel, createLine, createSvg, estimateNameWidth, formatNumber, getElement, listTicks, truncateName } from "./dom.js";
+import { renderChildren } from "./patch.js";
 
-const plot = { left: 110, right: 680, top: 52, bottom: 344 };
+const plot = { top: 48, rowHeight: 38 };
 
 /** @type {(spread: Spread, names: string[]) => string} */
 export function describeSpread(spread, names) {
@@ -27,8 +28,8 @@ function createRow(step, y, getX, names) {
   const [outbound, inbound] = step.is_acceptor ? ["acceptor", "vote"] : ["spare thin", "spare thin"];
   const details = [`proposal arrives at ${step.arrival_ms.toFixed(1)} ms`, `vote is known at ${step.vote_ms.toFixed(1)} ms`, `close is known at ${step.close_ms.toFixed(1)} ms`];
   const row = createSvg("g", { class: step.is_acceptor ? "row is-acceptor" : "row" },
-    createLabel(plot.left - 14, y, step.is_acceptor ? "end strong" : "end", truncateName(names[step.site])),
-    createLine(plot.left, y, arrivalX, y, `stroked ${outbound}`),
+    createLabel(getX(0) - 14, y, step.is_acceptor ? "end strong" : "end", truncateName(names[step.site])),
+    createLine(getX(0), y, arrivalX, y, `stroked ${outbound}`),
     createLine(arrivalX, y, voteX, y, `stroked ${inbound}`),
     createSvg("circle", { cx: arrivalX, cy: y, r: 3.5, class: `filled ${outbound}` }),
     createSvg("path", { d: `M${voteX + 1},${y}l-10,-5v10z`, class: `filled ${inbound}`, visibility: voteX - arrivalX > 10 ? "visible" : "hidden" }),
@@ -44,20 +45,19 @@ function createRow(step, y, getX, names) {
 /** @type {(spread: Spread | undefined, names: string[]) => void} */
 export function renderTimeline(spread, names) {
   const figure = getElement("timeline");
-  figure.replaceChildren();
-  if (!spread) return;
-  const ticks = listTicks(Math.max(spread.answer_ms, ...spread.steps.map(({ vote_ms }) => vote_ms)));
+  const left = 14 + Math.max(...names.map(estimateNameWidth));
+  const [right, bottom] = [Math.max(left, figure.clientWidth - 14), plot.top + (spread?.steps.length ?? 0) * plot.rowHeight];
+  figure.setAttribute("height", String(spread ? bottom + 30 : 0));
+  if (!spread) return renderChildren("timeline");
+  const ticks = listTicks(Math.max(spread.answer_ms, ...spread.steps.map(({ vote_ms }) => vote_ms)), right < 400 ? 5 : 6);
   /** @type {(milliseconds: number) => number} */
-  const getX = (milliseconds) => plot.left + ((plot.right - plot.left) * milliseconds) / ticks[ticks.length - 1];
+  const getX = (milliseconds) => left + ((right - left) * milliseconds) / ticks[ticks.length - 1];
   const [floorX, answerX] = [spread.floor_ms, spread.answer_ms].map(getX);
-  figure.append(createSvg("rect", { x: plot.left, y: plot.top, width: floorX - plot.left, height: plot.bottom - plot.top, class: "filled floor", opacity: 0.45 }));
-  for (const tick of ticks) {
-    figure.append(createLine(getX(tick), plot.top, getX(tick), plot.bottom, "grid"), createLabel(getX(tick), plot.bottom + 14, "middle minor", tick ? `${tick}` : "0 ms"));
-  }
-  figure.append(
-    createLabel(plot.left, plot.top - 11, "minor", `floor ${formatNumber(spread.floor_ms)} ms`),
-    createLine(answerX, plot.top - 18, answerX, plot.bottom, "stroked thin good"),
-    createLabel(Math.min(answerX, plot.right - 45), plot.top - 30, "middle strong coloured good", `answered at ${formatNumber(spread.answer_ms)} ms`));
-  const steps = spread.steps.toSorted((a, b) => a.vote_ms - b.vote_ms);
-  steps.forEach((step, index) => figure.append(createRow(step, plot.top + ((index + 0.5) * (plot.bottom - plot.top)) / steps.length, getX, names)));
+  renderChildren("timeline",
+    createSvg("rect", { x: left, y: plot.top, width: floorX - left, height: bottom - plot.top, class: "filled floor", opacity: 0.45 }),
+    ...ticks.flatMap((tick) => [createLine(getX(tick), plot.top, getX(tick), bottom, "grid"), createLabel(getX(tick), bottom + 14, "middle minor", tick ? `${tick}` : "0 ms")]),
+    createLabel(left, plot.top - 11, "minor", `floor ${formatNumber(spread.floor_ms)} ms`),
+    createLine(answerX, plot.top - 18, answerX, bottom, "stroked thin good"),
+    createLabel(Math.min(answerX, right - 60), plot.top - 30, "middle strong coloured good", `answered at ${formatNumber(spread.answer_ms)} ms`),
+    ...spread.steps.toSorted((a, b) => a.vote_ms - b.vote_ms).map((step, index) => createRow(step, plot.top + (index + 0.5) * plot.rowHeight, getX, names)));
 }

@@ -5,6 +5,8 @@ interface Overview {
   node: string;
   site: string;
   rtt_ms: number[][];
+  baseline_rtt_ms: number[][];
+  health: Health;
   sites: Site[];
   partitions: Partition[];
   hot_keys: HotKey[];
@@ -12,10 +14,25 @@ interface Overview {
   unpolled_node_count: number;
 }
 
-type OperationClass = "read" | "write" | "contended_write";
+type Severity = "ok" | "unknown" | "warning" | "critical";
+
+interface Health {
+  severity: Severity;
+  summary: string;
+  margin: number;
+  conditions: { severity: Severity; summary: string; detail: string }[];
+  links: { sites: [string, string]; cut: boolean; jitter_ms: number; baseline_ms: number }[];
+}
+
+type SiteState = "voting" | "degraded" | "partly_voting" | "not_voting" | "refusing" | "differing" | "halted" | "unreachable" | "down" | "unknown";
+
+type OperationClass = "read" | "write" | "contended_write" | "any_write";
 
 interface Site {
   name: string;
+  state: SiteState;
+  severity: Severity;
+  voting_partition_count: number;
   node_count: number;
   unreachable_nodes: string[];
   floor_ms: number;
@@ -33,12 +50,10 @@ interface Latency {
 interface Partition {
   id: number;
   node: string;
-  serving: boolean;
   epoch: number;
-  scheme: string;
-  live_sites: string[];
-  restoring?: boolean;
-  differing_sites?: string[];
+  severity: Severity;
+  summary: string;
+  writes: "commit" | "refused" | "unknown";
 }
 
 interface HotKey {
