@@ -124,3 +124,29 @@ func TestSalvageWithoutSlotZeroOmitsLegacyRestore(t *testing.T) {
 	testutil.RequireNoError(t, os.Remove(segments[len(segments)-1]))
 	startSurvivor()
 }
+
+// A raised phase would refuse clients permanently, although every row of the backup is present.
+func TestUpgradeDoesNotReopenCompleteRestore(t *testing.T) {
+	for name, completeJob := range map[string]func(*job){
+		"IsFinished": func(j *job) { j.IsFinished = true },
+		"IsLoaded":   func(j *job) { j.Progress.IsLoaded = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := prepareHalfRestoredCluster(t)
+			c.ApplyFault("start", "site0/0", "site1/0", "site2/0") // No phase is raised while partition 1 is down.
+			target, err := connectCluster(t.Context(), c.getOptions(0))
+			testutil.RequireNoError(t, err)
+			j, err := target.loadJob(t.Context(), restoreJobName)
+			testutil.RequireNoError(t, err)
+			completeJob(j)
+			testutil.RequireNoError(t, j.saveState(t.Context(), target))
+			c.ApplyFault("kill", "site0/0", "site1/0", "site2/0") // This ends each check that has read the unfinished job.
+
+			c.ApplyFault("start", "site0", "site1", "site2")
+			for index := range c.GetFile().Nodes {
+				waitUntil(t, func() error { return c.getOptions(index).Client.CheckReadiness(t.Context()) })
+			}
+			c.expectReply("[sold <nil>]", "MGET", "seat", "{b}")
+		})
+	}
+}
