@@ -1,6 +1,6 @@
 package main
 
-// restoreMutations breaks the clauses of rule 18 in docs/safety.md, and the rules of a salvage.
+// restoreMutations breaks the clauses of rule 18 in docs/safety.md, and the rules of an upgrade and a salvage.
 var restoreMutations = []mutation{
 	{"rule 18: clients are served during a restore", "consensus/replica/ownership.go",
 		"&& r.isClientCommand(q.Payload)", "&& false",
@@ -23,6 +23,9 @@ var restoreMutations = []mutation{
 	{"rule 18: an upgrade reopens a loaded restore", "backup/dataserver/restore_check.go",
 		" || job.Progress.IsLoaded", "",
 		"backup.TestUpgradeDoesNotReopenCompleteRestore"},
+	{"upgrade: SETNX compiles differently than in a stored token", "command/bytestring/bytestring.go",
+		"registry.OneKey, Parse: parsePairs(registry.OptionIfAbsent | registry.OptionIntegerReply)", "registry.OneKey, Parse: parsePairs(registry.OptionIfAbsent)",
+		"command.TestTokensOfReleasesRepeatTheirReplies"},
 	{"salvage: a store with an unknown phase counts as complete", "backup/dataserver/salvage.go",
 		"summary.Ownership == nil || ownership.IsRestoreUnknown", "false",
 		"backup.TestSalvageWithoutSlotZeroOmitsLegacyRestore"},

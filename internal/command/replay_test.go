@@ -1,13 +1,8 @@
 package command_test
 
 import (
-	"compress/gzip"
-	"encoding/gob"
-	"errors"
 	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 var logPath = flag.String("write-log", "", "create this file of executed proposals; an existing file is never replaced")
@@ -71,24 +65,11 @@ func TestWriteLog(t *testing.T) {
 	if *logPath == "" {
 		t.Skip("needs -write-log")
 	}
-	file, err := os.OpenFile(*logPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	testutil.RequireNoError(t, err)
-	writer := gzip.NewWriter(file)
-	testutil.RequireNoError(t, errors.Join(gob.NewEncoder(writer).Encode(generateLog(t)), writer.Close(), file.Close()))
+	writeFixture(t, *logPath, generateLog(t))
 }
 
 func TestReleasedLogReplaysToTheRowsOfItsRelease(t *testing.T) {
-	paths, err := filepath.Glob("testdata/log-version-*.gob.gz")
-	if len(paths) == 0 {
-		t.Fatalf("testdata has no log: %v", err)
-	}
-	for _, path := range paths {
-		file, err := os.Open(path)
-		testutil.RequireNoError(t, err)
-		reader, err := gzip.NewReader(file)
-		testutil.RequireNoError(t, err)
-		var log []loggedProposal
-		testutil.RequireNoError(t, errors.Join(gob.NewDecoder(reader).Decode(&log), file.Close()))
+	for path, log := range readFixtures[[]loggedProposal](t, "testdata/log-version-*.gob.gz") {
 		if !slices.ContainsFunc(log, func(p loggedProposal) bool { return strings.HasPrefix(p.Reply, "-CHECKFAILED") }) {
 			t.Fatalf("%s has no failed check", path)
 		}
