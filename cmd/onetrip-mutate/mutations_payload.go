@@ -1,6 +1,6 @@
 package main
 
-// payloadMutations breaks each rule that stops a replica at a payload that it does not implement.
+// payloadMutations breaks each rule that stops a replica at a payload that it does not implement, or that declares an invocation's keys.
 var payloadMutations = []mutation{
 	{"payload: an unknown option is ignored", "command/validate.go",
 		"; unknown != 0 {", "; unknown != 0 && false {",
@@ -8,6 +8,15 @@ var payloadMutations = []mutation{
 	{"payload: an unknown flag of the time bounds is ignored", "command/validate.go",
 		"p.isTimeBounded && flags != 0", "false && flags != 0",
 		"command.TestUnknownPayloadContentIsAnError"},
+	{"invocation: a called command accesses an undeclared key", "command/invocation.go",
+		"; x.isDeclared(hash) {", "; true {",
+		"command.TestCalls"},
+	{"invocation: a read returns a key that its barrier does not cover", "command/execute.go",
+		"x.undeclared != nil || x.hasSeenExpired", "x.hasSeenExpired",
+		"command.TestReadThatCallsAnUndeclaredKeyNeedsAProposal"},
+	{"invocation: a transaction does not declare its keys", "command/invocation.go",
+		"p.table.internKey(i.Words[index])", "",
+		"command.TestRanges"},
 	{"payload: a slot migration proposes an invalid row", "command/slot_migration.go",
 		"row.Validate(); err != nil {", "row.Validate(); false {",
 		"command.TestSlotMigrationStepWithInvalidRowRepliesWithAnError"},

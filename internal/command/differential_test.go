@@ -60,7 +60,7 @@ func (c *redisClient) readReply() string {
 	if reply[0] == '%' {
 		length *= 2
 	}
-	for index := 0; strings.Contains("*~%", reply[:1]) && index < length; index++ {
+	for index := 0; strings.ContainsAny(reply[:1], "*~%") && index < length; index++ {
 		reply += c.readReply()
 	}
 	return reply

@@ -69,6 +69,9 @@ func (p *program) serializeInstruction(c *codec.Coder, i *registry.Instruction) 
 			c.Fail("%v", err)
 		}
 	}
+	if i.Options == 0 {
+		return
+	}
 	if i.HasOption(registry.OptionIfEqual | registry.OptionIfNotEqual | registry.OptionPattern) {
 		p.serializeWord(c, &i.Operand, false)
 	}

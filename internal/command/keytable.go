@@ -130,18 +130,17 @@ func (t *keyTable) serializeKey(c *codec.Coder, key *[]byte) (index uint32) {
 	if !c.IsDecoding() {
 		index = uint32(t.internKey(*key))
 	}
-	if codec.Unsigned(c, &index); c.IsDecoding() {
-		*key = t.resolveIndex(c, index)
+	switch codec.Unsigned(c, &index); {
+	case int(index) >= len(t.keys):
+		t.failIndex(c, index)
+	case c.IsDecoding():
+		*key = t.getKey(int(index))
 	}
 	return index
 }
 
-func (t *keyTable) resolveIndex(c *codec.Coder, index uint32) []byte {
-	if int(index) >= len(t.keys) {
-		c.Fail("key index %d is not below the key count %d", index, len(t.keys))
-		return nil
-	}
-	return t.getKey(int(index))
+func (t *keyTable) failIndex(c *codec.Coder, index uint32) {
+	c.Fail("key index %d is not below the key count %d", index, len(t.keys))
 }
 
 // serializeWord serializes a word that the instruction does not access as a key. Its code is an index into recentWords, or else
@@ -160,8 +159,10 @@ func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) (k
 	case !c.IsDecoding():
 	case code < recentWordCount:
 		*word = t.recentWords[code]
+	case int(number) >= len(t.keys):
+		t.failIndex(c, number)
 	default:
-		*word = t.resolveIndex(c, number)
+		*word = t.getKey(int(number))
 	}
 	return codec.SelectFlag(code >= recentWordCount && (code-recentWordCount)%2 == 1, number+1)
 }
