@@ -61,7 +61,7 @@ The report was 193 ms predicted and 221 measured at Mumbai under `leader`. On a 
 | Singapore has restarted | 197 |
 | The link from Singapore to Mumbai is cut | **224**, at least 219 |
 
-Singapore's vote completes Mumbai's majority at 191 ms, and Canada's comes at 216. The same tester had cut a link, so this is the likely cause, although the report does not say which link.
+Singapore's vote completes Mumbai's majority at 191 ms, and Canada's comes at 216. The report also has a case with a cut link, so this is the likely cause, although its steps for this case name no cut.
 The model's input keeps the last round trip of a silent link. Predictions now give such a link the round trip through its best relay.
 A replica asks its nearest peer to relay, which may not be the best, so a prediction that depends on the relay can still be low.
 The planner's input is unchanged: new delays there would change which scheme runs during a cut, and that was not measured.

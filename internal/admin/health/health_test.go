@@ -107,7 +107,7 @@ func TestAssessClusterNamesEffectAndCause(t *testing.T) {
 		}, SeverityCritical, 3},
 		"Writes commit, but 95% of the commands are refused or unknown": {func(i *Input) { i.RefusalShare = 0.95 }, SeverityCritical, 3},
 		"Writes commit, but some commands are refused or unknown":       {func(i *Input) { i.RefusalShare = 0.01 }, SeverityWarning, 3},
-		"Writes are refused: too many sites have rebooted": {
+		"Writes are refused: the majority depends on a rebooted site": {
 			changeAll(func(r *Replica) { stopServing(r); r.Refusal = "cause" }), SeverityCritical, -1},
 		"Writes are refused: too many replicas have halted": {
 			changeAll(func(r *Replica) { stopServing(r); r.IsHalted, r.Refusal = true, "cause" }), SeverityCritical, -1},

@@ -193,7 +193,7 @@ func (a *assessment) explainRefusal(p *Partition, reports []observedReplica) Con
 		return a.newCondition(KindNoMajority, SeverityCritical, missing, "no connected majority of caught-up voters",
 			"Enough replicas run, but they are catching up, changing the epoch, or cut off from each other.")
 	}
-	kind, summary := KindUnverifiedDisks, "too many sites have rebooted"
+	kind, summary := KindUnverifiedDisks, "the majority depends on a rebooted site"
 	switch refusing := &reports[refusingIndex]; {
 	case refusing.IsHalted:
 		kind, summary, missing = KindHalted, "too many replicas have halted", p.halted
