@@ -45,7 +45,7 @@ var expiryMutations = []mutation{
 		"c.stamp.Load() == f.stamp", "c.stamp.Load() != 0",
 		"storage/diskproof.TestHoldoverSurvivesOnlyTheProcess"},
 	{"rule T2: a right clock takes a peer's holdover", "network/clock/estimator.go",
-		"if received.isReceiverWrong {", "if true {",
+		"if received.isReceiverWrong ||", "if true ||",
 		"network/clock.TestRightClockTakesNoHoldoverFromFrozenPeers"},
 	{"rule T3: the upper end is used after a step of the wall clock", "network/clock/interval.go",
 		"c.hasLatest && !c.hasStepped(now)", "c.hasLatest",

@@ -152,6 +152,9 @@ func (s *Service) publishView(v *view.View) {
 
 // publishIdentity records what the membership of v says about this node, and which peers it admits.
 func (s *Service) publishIdentity(v *view.View) {
+	if v.Membership.Version != 0 {
+		s.Monitor.MarkMember()
+	}
 	versions := transport.Versions{Own: uint64(v.Membership.Version), Joined: map[string]uint64{}}
 	for _, member := range v.Membership.Nodes {
 		versions.Joined[member.Name] = uint64(member.JoinVersion)

@@ -15,6 +15,8 @@ type Acceptance struct {
 	Version uint64 `json:"version"`
 	// UnixOffset is that of order.Interval.
 	UnixOffset time.Duration `json:"unix_offset"`
+	// AlignsPartitions means that the cluster times of the partitions differed, so that some must change.
+	AlignsPartitions bool `json:"aligns_partitions,omitempty"`
 }
 
 // supersedes also orders two concurrent acceptances, so that all nodes keep the same one.
@@ -41,7 +43,7 @@ func (e *estimator) reportStep(now reading) StepReport {
 	return report
 }
 
-// PlanAcceptance returns the acceptance after which no step is pending, and the step that it adds to the latest one.
+// PlanAcceptance returns the acceptance after which no step is pending, and the step that it ends, or zero if none was pending.
 // reports, which must not be empty, were taken within collectionTime. ownerReports are those from nodes with slots.
 func PlanAcceptance(reports, ownerReports []StepReport, collectionTime time.Duration) (_ Acceptance, step time.Duration, _ error) {
 	if len(ownerReports) == 0 { // before the bootstrap
@@ -57,29 +59,32 @@ func PlanAcceptance(reports, ownerReports []StepReport, collectionTime time.Dura
 	if spread := slices.Max(wallTimes).Sub(slices.Min(wallTimes)); spread > collectionTime+MaxFollowedStep {
 		return Acceptance{}, 0, fmt.Errorf("the nodes report wall clocks that differ by %v", spread.Round(time.Millisecond))
 	}
-	if !slices.ContainsFunc(reports, func(r StepReport) bool { return r.Acceptance == latest && r.PendingStep != 0 }) {
+	pendingIndex := slices.IndexFunc(reports, func(r StepReport) bool { return r.Acceptance == latest && r.PendingStep != 0 })
+	if pendingIndex < 0 {
 		return latest, 0, nil
 	}
 	// If the cluster times of two partitions differ, the earlier one is kept, so that no key expires early.
-	var offsets []time.Duration
-	for _, report := range ownerReports {
-		offsets = append(offsets, report.Acceptance.UnixOffset+report.PendingStep)
-	}
-	return Acceptance{Version: latest.Version + 1, UnixOffset: slices.Max(offsets)}, slices.Max(offsets) - latest.UnixOffset, nil
+	offset := slices.MaxFunc(ownerReports, func(a, b StepReport) int { return cmp.Compare(a.getTotalOffset(), b.getTotalOffset()) }).getTotalOffset()
+	alignsPartitions := slices.ContainsFunc(reports, func(r StepReport) bool { return (r.getTotalOffset() - offset).Abs() > MaxFollowedStep })
+	return Acceptance{latest.Version + 1, offset, alignsPartitions}, cmp.Or(offset-latest.UnixOffset, reports[pendingIndex].PendingStep), nil
 }
 
-// adoptAcceptance ends the compensation and the pending step, unless acceptance is outdated (rule S4). A holdover
-// that contradicts it is dropped, so nodes that exchange no probes have the same cluster time afterwards.
+// getTotalOffset returns how far most wall clocks are ahead of the node's cluster time.
+func (r StepReport) getTotalOffset() time.Duration { return r.Acceptance.UnixOffset + r.PendingStep }
+
+// adoptAcceptance moves a step from the compensation to the offset, unless acceptance is outdated (rule S4). The wall clock
+// may have stepped again since, so a holdover that contradicts acceptance is dropped only if it may be of another cluster time.
 func (e *estimator) adoptAcceptance(acceptance Acceptance, system reading) {
 	if !acceptance.supersedes(e.acceptance) {
 		return
 	}
 	before := e.compensateReading(system)
 	e.stepState = stepState{acceptance: acceptance}
-	now := e.convertReading(system)
-	if e.interval.readHoldover(before).getCorrection(now.wall.Sub(before.wall)).Abs() > MaxFollowedStep {
+	isContradicted := e.interval.readHoldover(before).getCorrection(e.convertReading(system).wall.Sub(before.wall)).Abs() > MaxFollowedStep
+	if isContradicted && (acceptance.AlignsPartitions || !e.isMember) {
 		e.interval.holdover = holdover{}
 	}
+	now := e.compensateReading(system)
 	e.discardSamples(now) // Each later sample echoes a probe with this acceptance, so its sender has it too.
 	e.updateInterval(now)
 }

@@ -28,6 +28,8 @@ type estimator struct {
 	clock     protocolClock
 	interval  intervalClock
 	stepState
+	// isMember is set once the node has an agreed membership. Until then no row is dated by its cluster time.
+	isMember bool
 	// areSystemClocksAgreed is the last result of updatePendingStep.
 	areSystemClocksAgreed bool
 	// legacyDelay is the highest order.Interval.LegacyDelay that this node has stored or heard.
@@ -95,7 +97,7 @@ func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) p
 		compensation:    e.compensation,
 		needsReply:      !peer.hasEnoughSamples() || needsReply,
 		holdover:        e.interval.readHoldover(now),
-		isReceiverWrong: peer.isWrong,
+		isReceiverWrong: peer.isWrong || e.pendingStep != 0 && !peer.lastProbe.holdover.isKnown,
 		echoedBoot:      peer.lastProbe.boot,
 		echoedTime:      peer.lastProbe.sendTime.monotonic,
 		holdDuration:    now.monotonic - peer.receiveTime,
@@ -116,14 +118,16 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 	}
 	e.legacyDelay = max(e.legacyDelay, received.legacyDelay)
 	isBehindPeer := e.clock.stepToPeer(now.monotonic, peer)
-	if isBehindPeer && received.holdover.isKnown { // After a freeze, the repair of the wall clock must not be compensated.
+	// After a freeze, the repair of the wall clock must not be compensated. During a pending step, it can be the peer
+	// that has missed a continuation from the stored bounds (rule S3).
+	if isBehindPeer && received.holdover.isKnown && e.pendingStep == 0 {
 		e.interval.holdover.bounds.high = max(e.interval.holdover.bounds.high, time.Duration(received.sendTime.wall)+received.holdover.bounds.high-now.monotonic)
 	}
 	e.detectSuspend(now, isBehindPeer)
 	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
 		peer.sampleWallClock()
 		// A right clock takes no holdover from a peer, since that peer's freeze would make it a further wrong one.
-		if received.isReceiverWrong {
+		if received.isReceiverWrong || e.interval.isOwnClockRefuted(now) {
 			e.interval.holdover.mergePeer(received.holdover, peer.wallSamples.getNewest().bounds)
 		}
 	}

@@ -77,7 +77,7 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
 		node.suspendedTime = 0
 		node.startTime, node.lastTime, node.interval.startBound = s.now, 0, time.Duration(node.storedBound)
-		node.stepState = node.storedSteps
+		node.stepState, node.isMember = node.storedSteps, true
 		node.selectStartCompensation(s.readSystemClocks(id))
 		if s.prepareNode != nil {
 			s.prepareNode(id)

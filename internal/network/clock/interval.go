@@ -104,19 +104,21 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	switch {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
-	case c.isAgreed && c.isStepBack(next) && now.monotonic-c.withheldSince < disagreementTimeout:
+	case (c.isAgreed || !c.holdover.isKnown) && c.isStepBack(next) && now.monotonic-c.withheldSince < disagreementTimeout:
 		// Most clocks were set back during a reboot. Each of their nodes now continues from its startBound (rule S3).
 		if !c.holdover.isKnown {
 			c.holdover = holdover{bounds{c.startBound, c.startBound}, true}
 		}
-		next, c.hasLatest, c.isAgreed = previous, false, false
+		c.hasLatest, c.isAgreed = false, false
 	case c.isAgreed:
 		c.holdover.mergeAgreement(next)
 		next, c.hasLatest, c.startBound = next.narrowTo(corrected), true, 0
 	default:
 		c.holdover.isKnown = c.holdover.isKnown && c.holdover.bounds.getGapTo(next) == 0
 		next = next.narrowTo(corrected)
-		next = next.narrowTo(bounds{previous.low, next.high})
+		if !isClusterTimeBefore(previous.low, sites, now.monotonic) {
+			next = next.narrowTo(bounds{previous.low, next.high})
+		}
 		// After a reset, further sites are awaited, because startBound and the holdovers may be from a wrong majority.
 		isClosed := next.getWidth() <= closedWidth && now.monotonic-c.resetTime >= disagreementTimeout
 		c.hasLatest = isClosed || c.hasLatest && next.high-previous.high <= closedWidth || now.monotonic-c.withheldSince >= disagreementTimeout
@@ -216,6 +218,19 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 // one, so this one need not limit the lower end (rule T8).
 func (c *intervalClock) isRefuted(measured bounds, now time.Duration) bool {
 	return c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
+}
+
+// isOwnClockRefuted reports whether a node without a holdover knows its wall clock to be behind.
+func (c *intervalClock) isOwnClockRefuted(now reading) bool {
+	return !c.holdover.isKnown && c.isRefuted(bounds{now.getWallOffset(), now.getWallOffset()}, now.monotonic)
+}
+
+// isClusterTimeBefore reports whether a compensated clock is over MaxFollowedStep before low. Its node may be one of a
+// majority that has continued from its stored bounds, and has dated rows by that earlier time (rule S3).
+func isClusterTimeBefore(low time.Duration, sites []wallHistory, now time.Duration) bool {
+	return slices.ContainsFunc(sites, func(h wallHistory) bool {
+		return h.isCompensated() && h.getNewest().getBounds(now).high+MaxFollowedStep < low
+	})
 }
 
 // selectBounds returns the highest time that a majority of the clocks have reached, and the lowest that a majority

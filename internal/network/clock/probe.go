@@ -36,7 +36,7 @@ type probe struct {
 	needsReply bool
 	// holdover has offsets from sendTime.wall.
 	holdover holdover
-	// isReceiverWrong is the sender's peerState.isWrong.
+	// isReceiverWrong is the sender's peerState.isWrong. During a pending step it is also set for a receiver without a holdover.
 	isReceiverWrong bool
 
 	// The last probe from the receiver had echoedBoot and echoedTime, and arrived holdDuration ago.

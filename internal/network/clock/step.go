@@ -64,7 +64,7 @@ func (e *estimator) selectStartCompensation(system reading) {
 func (e *estimator) updatePendingStep(now reading, sites []wallHistory) (isAgreed bool) {
 	c := &e.interval
 	sites = append(sites, c.ownSamples)
-	if e.pendingStep == 0 && !slices.ContainsFunc(sites, func(h wallHistory) bool { return h.getNewest().compensation != 0 }) {
+	if e.pendingStep == 0 && !slices.ContainsFunc(sites, wallHistory.isCompensated) {
 		return c.isAgreed
 	}
 	for index, history := range sites {
@@ -80,6 +80,8 @@ func (e *estimator) updatePendingStep(now reading, sites []wallHistory) (isAgree
 	}
 	return isAgreed
 }
+
+func (h wallHistory) isCompensated() bool { return h.getNewest().compensation != 0 }
 
 func (h wallHistory) removeCompensations() wallHistory {
 	h = slices.Clone(h)

@@ -46,6 +46,13 @@ func (s *stepState) getMaxUnixOffset() time.Duration {
 	return s.acceptance.UnixOffset + max(s.pendingStep, 0)
 }
 
+// MarkMember records that the node has an agreed membership, so that an acceptance keeps its cluster time (rule S4).
+func (m *Monitor) MarkMember() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.estimator.isMember = true
+}
+
 // AdoptAcceptance replaces an older acceptance. Probes then carry it to the peers, and SaveStepState makes it durable.
 func (m *Monitor) AdoptAcceptance(acceptance Acceptance) {
 	m.mutex.Lock()
@@ -59,6 +66,7 @@ func (m *Monitor) AdoptAcceptance(acceptance Acceptance) {
 func serializeAcceptance(c *codec.Coder, a *Acceptance) {
 	codec.Unsigned(c, &a.Version)
 	codec.Signed(c, &a.UnixOffset, 0)
+	codec.Bool(c, &a.AlignsPartitions)
 }
 
 func serializeStepState(c *codec.Coder, s *stepState) {

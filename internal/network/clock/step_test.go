@@ -280,7 +280,7 @@ func TestBoundOfAMinorityDoesNotMoveTheClusterTime(t *testing.T) {
 func TestAcceptanceReplacesAnotherClusterTime(t *testing.T) {
 	forEachStep(t, func(s *simulation, step time.Duration) {
 		s.isMajorityWrong = true
-		s.nodes[0].adoptAcceptance(Acceptance{1, step}, s.readSystemClocks(0))
+		s.nodes[0].adoptAcceptance(Acceptance{1, step, true}, s.readSystemClocks(0))
 		s.runFor(2 * closingTime)
 		s.expectSteps(step, 0)
 		s.expectUnixTime()
@@ -297,18 +297,20 @@ func TestExportedDeadlineIsNotEarlyDuringAPendingStep(t *testing.T) {
 }
 
 func TestPlanAcceptance(t *testing.T) {
-	first := Acceptance{1, time.Hour}
+	first := Acceptance{1, time.Hour, false}
 	settled, stepped := StepReport{first, 0, initialWall}, StepReport{first, time.Minute, initialWall}
 	for name, test := range map[string]struct {
 		owners, others []StepReport
 		expected       Acceptance
 	}{
 		"repeated":                {[]StepReport{{Acceptance{}, time.Hour, initialWall}, settled}, nil, first},
-		"earlier cluster time":    {[]StepReport{settled, stepped}, nil, Acceptance{2, time.Hour + time.Minute}},
-		"partition without slots": {[]StepReport{settled}, []StepReport{stepped}, Acceptance{2, time.Hour}},
+		"earlier cluster time":    {[]StepReport{settled, stepped}, nil, Acceptance{2, time.Hour + time.Minute, true}},
+		"one cluster time":        {[]StepReport{stepped}, []StepReport{stepped}, Acceptance{2, time.Hour + time.Minute, false}},
+		"partition without slots": {[]StepReport{settled}, []StepReport{stepped}, Acceptance{2, time.Hour, true}},
 	} {
-		if actual, _, err := PlanAcceptance(slices.Concat(test.owners, test.others), test.owners, 0); err != nil || actual != test.expected {
-			t.Errorf("%s: the result is %+v, %v; expected %+v", name, actual, err, test.expected)
+		actual, step, err := PlanAcceptance(slices.Concat(test.owners, test.others), test.owners, 0)
+		if err != nil || actual != test.expected || (step == 0) != (actual == first) {
+			t.Errorf("%s: the result is %+v, %v, %v; expected %+v, with a step if that is new", name, actual, step, err, test.expected)
 		}
 	}
 	stepped.WallTime = initialWall.Add(time.Minute)
