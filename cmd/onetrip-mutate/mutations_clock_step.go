@@ -73,7 +73,7 @@ var clockStepMutations = []mutation{
 		"testing/nodesim.TestLateAcceptanceEndsNoHold"},
 	{"rule S4: a new node keeps its own cluster time", "network/clock/acceptance.go",
 		" || !e.isMember", "",
-		"testing/nodesim.TestNodesThatStartAfterAnAcceptanceTakeItsClusterTime"},
+		"network/clock.TestAcceptanceReplacesAnotherClusterTime"},
 	{"rule S4: probes carry no acceptance", "network/clock/acceptance.go",
 		"e.adoptAcceptance(received.acceptance, system)", "",
 		"network/clock.TestAcceptanceKeepsTheClusterTime"},

@@ -22,13 +22,13 @@ type ElapsedSearch struct {
 
 // CollectSettlements examines the provisional deadlines of the next slots until limit is reached, and returns
 // proposals that settle those whose duration has elapsed. Proposing one twice is safe.
-func (s *ElapsedSearch) CollectSettlements(rows RowReader, index rowformat.RowScanner, readMonotonic func() time.Duration, limit int) (operations []Operation) {
+func (s *ElapsedSearch) CollectSettlements(rows RowReader, index rowformat.RowScanner, readMonotonic func() time.Duration, limit int) []Operation {
 	if s.cursor == nil {
 		s.seenAt, s.previousSeenAt = map[order.Uptime]time.Duration{}, s.seenAt
 	}
 	var groups []provisionalGroup
 	groups, s.cursor = groupProvisional(rows, index, s.cursor, limit)
-	now := readMonotonic()
+	now, ages := readMonotonic(), map[provisionalGroupID]order.Milliseconds{}
 	for _, group := range groups {
 		seenAt, isKnown := s.previousSeenAt[group.start]
 		if !isKnown {
@@ -36,10 +36,10 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index rowformat.RowSc
 		}
 		s.seenAt[group.start] = seenAt
 		if age := order.ConvertDuration(now - seenAt - (now-seenAt)/rowformat.MaxDriftDivisor); age > group.minDuration {
-			operations = group.appendElapsedSettlement(operations, rows, age)
+			ages[group.provisionalGroupID] = age
 		}
 	}
-	return operations
+	return buildElapsedSettlements(rows, index, groups, ages)
 }
 
 // appendElapsedSettlement appends a proposal that declares the counters of the group, unless evaluateSettlement would refuse it.

@@ -55,7 +55,7 @@ func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
 }
 
 func TestSweepRemovesCounterWithRefundsDespiteAnUnsettledHold(t *testing.T) {
-	newDatabase(t).runScript(`MULTI SET {s}quota 6 EX 2; ONEXPIRE {s}quota {s}stock 6
+	newUnboundDatabase(t).runScript(`MULTI SET {s}quota 6 EX 2; ONEXPIRE {s}quota {s}stock 6
 		above 30s
 		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}quota 4
 		advance 3s
@@ -85,12 +85,11 @@ func TestLateHoldDoesNotRecreateACounterThatAClientSawEnd(t *testing.T) {
 	readCounterBeforeSettlement(t).runScript("advance 40s \n sweep \n GET {s}hold => nil \n GET {s}stock => nil")
 }
 
-// runUnsettledHold runs two transactions, the second under an open interval. It then sweeps for 4 s.
-func runUnsettledHold(t *testing.T, finalCommands, provisionalCommands string) *database {
-	database := newDatabase(t)
+// runUnsettledHold runs two transactions, the second under an open interval. It then sweeps sweepCount times, 2 s apart.
+func runUnsettledHold(database *database, sweepCount int, finalCommands, provisionalCommands string) *database {
 	database.runScript("MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1;" + finalCommands +
 		"\n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4;" + provisionalCommands)
-	for range 2 {
+	for range sweepCount {
 		database.runScript("advance 2s \n sweep")
 		for _, operation := range database.collectElapsed(2 * time.Second) {
 			database.proposeOperation(operation)
@@ -101,11 +100,11 @@ func runUnsettledHold(t *testing.T, finalCommands, provisionalCommands string) *
 
 func TestRefundChainWithAnUnsettledHoldRecreatesNoCounter(t *testing.T) {
 	const chain = "SET {s}second 0 PX 1300; ONEXPIRE {s}second {s}later 2; SET {s}third bob PX 1400; ONEXPIRE {s}third {s}second 3"
-	runUnsettledHold(t, chain, "").runScript("DBSIZE => :0")
+	runUnsettledHold(newDatabase(t), 2, chain, "").runScript("DBSIZE => :0")
 }
 
 func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T) {
-	runUnsettledHold(t, "ONEXPIRE {s}later {s}quota -1; ONEXPIRE {s}later {s}total 1", "SET {s}quota 2 EX 1; ONEXPIRE {s}hold {s}total 4").
+	runUnsettledHold(newDatabase(t), 2, "ONEXPIRE {s}later {s}quota -1; ONEXPIRE {s}later {s}total 1", "SET {s}quota 2 EX 1; ONEXPIRE {s}hold {s}total 4").
 		runScript("DBSIZE => :1 \n GET {s}total => 5")
 }
 
@@ -156,7 +155,7 @@ func TestLaterHoldDoesNotRecreateItsElapsedCounter(t *testing.T) {
 
 // Both ends of the interval date the hold after its counter, but it ends first.
 func TestElapsedCounterOutlivesAHoldThatItsNodeDatesEarlier(t *testing.T) {
-	database := newDatabase(t)
+	database := newUnboundDatabase(t)
 	database.runElapsedSweeps(`below 20s
 		above 10s
 		SET {s}stock 6 PX 1500

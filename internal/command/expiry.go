@@ -124,13 +124,13 @@ type RowReader interface {
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
 // their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
-// meanwhile, so proposing it twice, or from two sites, is safe.
-func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation {
+// meanwhile, so proposing it twice, or from two sites, is safe. index is as for CollectTombstones.
+func CollectExpired(rows RowReader, index rowformat.RowScanner, now order.Timestamp, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
 	var operations []Operation
-	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowformat.RowRecord, now, limit))
+	recordKeys := omitRefundedCounters(rows, index, omitPausedSlots(rows, scanExpiryIndex(rows, rowformat.RowRecord, now, limit)))
 	// A write on one counter of a proposal waits for the earlier writes on all of them, so a proposal should span few slots.
 	// Within a slot, a refund depends on the order of the deadlines.
 	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(rowformat.DecodeSlot(a)) - int(rowformat.DecodeSlot(b)) })

@@ -107,7 +107,7 @@ func (s orderScenario) runSweeps(database *database) (values []string) {
 // runCoordinatorSweep collects all proposals before it executes one, as a partition does.
 func (d *database) runCoordinatorSweep(search *command.ElapsedSearch) {
 	now := d.getInterval()
-	operations := slices.Concat(command.CollectExpired(d.state, now.Earliest, 1000), command.CollectTombstones(d.state, d.state, now.Earliest, 1000))
+	operations := slices.Concat(command.CollectExpired(d.state, d.state, now.Earliest, 1000), command.CollectTombstones(d.state, d.state, now.Earliest, 1000))
 	if now.IsClosed() {
 		operations = append(operations, d.collectProvisional()...)
 	} else {

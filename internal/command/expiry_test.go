@@ -144,10 +144,10 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 		database.watches = nil
 	}
 	database.runScript("advance 2h")
-	if operations := command.CollectExpired(database.state, database.now, 10); len(operations) != 2 || len(operations[0].Keys) != 11 || len(operations[1].Keys) != 11 {
+	if operations := command.CollectExpired(database.state, database.state, database.now, 10); len(operations) != 2 || len(operations[0].Keys) != 11 || len(operations[1].Keys) != 11 {
 		t.Fatalf("limit 10 gave %v, expected 10 keys with their counter, and 10 tokens with their horizon", operations)
 	}
-	operations := command.CollectExpired(database.state, database.now, 3*holdCount)
+	operations := command.CollectExpired(database.state, database.state, database.now, 3*holdCount)
 	database.runScript("SET {e}0 again")
 	database.retryCount = 0
 	for _, operation := range slices.Concat(operations, operations) {
@@ -167,7 +167,7 @@ func TestSweepGroupsKeysBySlot(t *testing.T) {
 		database.runScript(fmt.Sprintf("MULTI SET {%[1]d}%[2]d 1 EX %[2]d; ONEXPIRE {%[1]d}%[2]d {%[1]d}stock 1", index%2, 60+index))
 	}
 	database.runScript("advance 2h")
-	if operations := command.CollectExpired(database.state, database.now, 100); len(operations) != 2 || len(operations[0].Keys) != 33 || len(operations[1].Keys) != 33 {
+	if operations := command.CollectExpired(database.state, database.state, database.now, 100); len(operations) != 2 || len(operations[0].Keys) != 33 || len(operations[1].Keys) != 33 {
 		t.Errorf("CollectExpired returns %v; expected two proposals, each with 32 keys and one counter", operations)
 	}
 }

@@ -29,7 +29,7 @@ func buildFuzzDatabase(t testing.TB) *database {
 func FuzzExecute(f *testing.F) {
 	template := buildFuzzDatabase(f).state
 	storageKeys := slices.Sorted(maps.Keys(template.Rows))
-	operations := command.CollectExpired(template, startTime.Add(9*time.Hour), 100)
+	operations := command.CollectExpired(template, template, startTime.Add(9*time.Hour), 100)
 	for _, line := range fuzzLines {
 		operations = append(operations, compileLine(f, line))
 	}
@@ -46,7 +46,7 @@ func FuzzExecute(f *testing.F) {
 
 		command.VisitStorageKeys(payload, func([]byte) {})
 		command.DryRunWrite(state, position.Timestamp, payload)
-		command.CollectExpired(state, position.Timestamp, 100)
+		command.CollectExpired(state, state, position.Timestamp, 100)
 		command.Read(state, order.NewInstant(position.Timestamp), payload)
 		requireEqualStates(t, state, before)
 

@@ -186,7 +186,7 @@ func (d *database) runTransaction(commands [][][]byte) string {
 }
 
 func (d *database) sweepExpired() {
-	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
+	for _, operation := range command.CollectExpired(d.state, d.state, d.now, 1000) {
 		d.proposeOperation(operation)
 	}
 	d.sweepTombstones()

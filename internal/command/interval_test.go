@@ -247,7 +247,7 @@ func TestTombstoneInTheLastSecondOfAHoldDropsNoRefund(t *testing.T) {
 func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
 	const hold = "MULTI SET {s}hold ann EX 5; ONEXPIRE {s}hold {s}stock 4"
 	for _, lines := range []string{hold + "\n below 30s", "below 20s \n" + hold + "\n below 30s"} {
-		database, search := newDatabase(t), command.ElapsedSearch{}
+		database, search := newUnboundDatabase(t), command.ElapsedSearch{}
 		database.runScript("SET {s}stock 6 \n" + lines + "\n advance 6s \n EXPIRE {s}stock 1 => :1 \n advance 1ms \n SET {s}other 1 EX 1")
 		for range 3 {
 			for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
@@ -262,7 +262,7 @@ func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
 // expireUnsettledHold returns the final values of a hold and its counter. The counter ends 100 ms after the hold, before
 // the sweep, which starts after sweepDelay, has seen the hold's duration elapse.
 func expireUnsettledHold(t *testing.T, sweepDelay time.Duration) string {
-	database, search := newDatabase(t), command.ElapsedSearch{}
+	database, search := newUnboundDatabase(t), command.ElapsedSearch{}
 	database.runScript("SET {s}stock 6 PX 1100 \n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4")
 	database.runScript("advance " + sweepDelay.String())
 	for range 40 {

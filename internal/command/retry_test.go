@@ -76,7 +76,7 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 		t.Fatalf("DEL declares %d keys and replies %q; expected a bounded number and a refusal", len(deletion.Keys), reply)
 	}
 	requireEqualStates(t, database.state, before)
-	for _, sweep := range command.CollectExpired(database.state, database.now, keyCount) {
+	for _, sweep := range command.CollectExpired(database.state, database.state, database.now, keyCount) {
 		if reply, undeclared := database.executeAttempt(sweep); reply != "+OK\r\n" {
 			t.Fatalf("the sweep replies %q, with %d undeclared keys", reply, len(undeclared))
 		}

@@ -249,7 +249,7 @@ func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
 			database.below = time.Duration(random.IntN(2)*random.IntN(5000)) * time.Millisecond
 			switch action := random.IntN(20); {
 			case action < 2:
-				pendingSweeps = append(pendingSweeps, command.CollectExpired(database.state, database.now, 1+random.IntN(len(model)))...)
+				pendingSweeps = append(pendingSweeps, command.CollectExpired(database.state, database.state, database.now, 1+random.IntN(len(model)))...)
 			case action < 5:
 				pendingSweeps = append(pendingSweeps, command.CollectTombstones(database.state, database.state, database.now, 1000)...)
 			case action < 10 && len(pendingSweeps) > 0:

@@ -37,6 +37,8 @@ A deadline is now either kept or replaced, so deadlines with several terms come 
 The sweep's searches for holds that may precede a counter: `ended_counters.go` and a third of `elapsed.go`, with seven mutations. They were guesses, and now concerned only unbound refunds to an expiring counter under an open interval.
 That case can be wrong more often than before, so the changelog has a step for it. The check in `evaluateSettlement` stays, since old logs need it. Tombstones stay for unbound refunds and for rule T11.
 
+The searches were [restored](../reviews/clock-steps-refunds-and-tokens.md#changed-tests) for unbound refunds, and the changelog's step was removed.
+
 ## Cost
 
 A bound refund takes 8 more bytes, its key 2, and its counter 9. A bare `ONEXPIRE` now conflicts with its counter's writes, and does not prefetch it. The booking recipe names the counters anyway.

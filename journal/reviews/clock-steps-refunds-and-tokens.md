@@ -46,3 +46,8 @@ Two backups and two exports, from the pending steps and the merge, went into new
 | Three with `power-off` in place of `kill`, and `TestFault14ProtocolClockAheadBlocksNoOtherSite` | As strict. The last now asserts its fault |
 | Three that wait for a counter's value; the clock tests with 900 ms; the tombstone tests with unbound refunds; the checker of failed holds | As strict or stricter |
 | Expected failures that became bounds: token retention, provisional deadlines in exports and restores, lateness in an open interval | They assert the documented limit, and can fail |
+| Four deleted tests of the sweep's order, and five that had silently begun to use bound refunds | Weaker: the order cannot change the result of a bound refund. All nine now use unbound ones |
+
+The last row hid a regression. A counter ends 100 ms after a hold with an unbound refund and a provisional deadline. Release 482090b left it absent; this release recreated it with 4 seats.
+An upgrade with right clocks does not avoid that, since an imported or a long-lived key can get a provisional deadline later. I restored that release's searches in `command/unbound_order.go`, for unbound refunds only, with their seven mutations.
+They remain guesses: the cases that 482090b got wrong stay wrong for unbound refunds.

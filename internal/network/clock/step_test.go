@@ -278,13 +278,18 @@ func TestBoundOfAMinorityDoesNotMoveTheClusterTime(t *testing.T) {
 }
 
 func TestAcceptanceReplacesAnotherClusterTime(t *testing.T) {
-	forEachStep(t, func(s *simulation, step time.Duration) {
-		s.isMajorityWrong = true
-		s.nodes[0].adoptAcceptance(Acceptance{1, step, true}, s.readSystemClocks(0))
-		s.runFor(2 * closingTime)
-		s.expectSteps(step, 0)
-		s.expectUnixTime()
-	})
+	for _, isMember := range []bool{false, true} {
+		forEachStep(t, func(s *simulation, step time.Duration) {
+			s.isMajorityWrong = true
+			for id := range s.nodes {
+				s.nodes[id].isMember = isMember
+			}
+			s.nodes[0].adoptAcceptance(Acceptance{Version: 1, UnixOffset: step, AlignsPartitions: isMember}, s.readSystemClocks(0))
+			s.runFor(2 * closingTime)
+			s.expectSteps(step, 0)
+			s.expectUnixTime()
+		})
+	}
 }
 
 func TestExportedDeadlineIsNotEarlyDuringAPendingStep(t *testing.T) {

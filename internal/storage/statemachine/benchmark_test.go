@@ -61,7 +61,7 @@ func BenchmarkSweepOverTombstones(b *testing.B) {
 	})
 	b.Run("from-start", func(b *testing.B) {
 		for b.Loop() {
-			command.CollectExpired(state{d.Machine}, now, 1000)
+			command.CollectExpired(state{d.Machine}, state{d.Machine}, now, 1000)
 		}
 	})
 }

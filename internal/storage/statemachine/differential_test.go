@@ -69,7 +69,7 @@ func generateProposals(t *testing.T, random *rand.Rand, count int) (proposals []
 		}
 		operations := []command.Operation{compileLines(t, lines...)}
 		if random.IntN(40) == 0 {
-			operations = command.CollectExpired(reference, position.Timestamp, 100)
+			operations = command.CollectExpired(reference, reference, position.Timestamp, 100)
 		}
 		for _, operation := range operations {
 			position.Timestamp = position.Timestamp.Add(time.Millisecond)

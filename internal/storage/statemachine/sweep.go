@@ -40,9 +40,9 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
 		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
 	})
-	refunds := refundReader{sweepState: s}
-	operations := command.CollectExpired(&refunds, now, limit)
-	return slices.Concat(operations, command.CollectExpired(s, now, limit-refunds.collectedCount), m.collectTokenBound(now))
+	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
+	operations := command.CollectExpired(&refunds, index, now, limit)
+	return slices.Concat(operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
 }
 
 // CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond

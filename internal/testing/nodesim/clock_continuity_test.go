@@ -106,7 +106,7 @@ func TestClocksThatAreResetToDifferentTimesDateNoHoldBeforeTheStoredBounds(t *te
 
 // The new nodes agree on the stepped time before they join.
 func TestReplacementOfMostNodesDuringAPendingStepEndsNoHold(t *testing.T) {
-	forEachClockStep(t, 3, 1, func(t *testing.T, p procedure, step time.Duration) {
+	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders, removed := p.placeOrders("before"), p.ListMachines()[1:]
 		for site := 1; site < len(p.Sites); site++ {
 			m := p.AddMachine(site)
@@ -125,9 +125,17 @@ func TestNodesThatStartAfterAnAcceptanceTakeItsClusterTime(t *testing.T) {
 		requireOrders := p.placeOrders("before")
 		stepClocks(clockStep, p.ListMachines()...)
 		p.acceptTime(clockStep)
+		members := p.ListMachines()
 		added := []*Machine{p.AddMachine(0), p.AddMachine(1), p.AddMachine(2)}
 		stepClocks(clockStep, added...)
+		for _, m := range members { // The new nodes run for a while before they learn the acceptance.
+			m.SetPaused(true)
+		}
 		startMachines(added...)
+		for _, m := range members {
+			m.SetPaused(false)
+		}
+		time.Sleep(stepSettlingDuration)
 		change := p.buildChange()
 		change.Target.PartitionCount = 2
 		_, err := change.Run(t.Context())

@@ -55,10 +55,10 @@ func replaceMachine(m *Machine) {
 	m.Start()
 }
 
-func forEachClockStep(t *testing.T, siteCount, nodesPerSite int, body func(t *testing.T, p procedure, step time.Duration)) {
+func forEachClockStep(t *testing.T, nodesPerSite int, body func(t *testing.T, p procedure, step time.Duration)) {
 	for _, step := range []time.Duration{clockStep, -clockStep} {
 		t.Run(step.String(), func(t *testing.T) {
-			runBootstrappedProcedure(t, siteCount, nodesPerSite, func(t *testing.T, p procedure) { body(t, p, step) })
+			runBootstrappedProcedure(t, 3, nodesPerSite, func(t *testing.T, p procedure) { body(t, p, step) })
 		})
 	}
 }
@@ -165,7 +165,7 @@ func TestStepsOfMostClocksUnderLoadFailNoCommand(t *testing.T) {
 }
 
 func TestPendingStepOutlastsRestartsRebootsAndEmptyDisks(t *testing.T) {
-	forEachClockStep(t, 3, 1, func(t *testing.T, p procedure, step time.Duration) {
+	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		for _, m := range p.ListMachines() {
 			m.Kill()
@@ -188,7 +188,7 @@ func TestPendingStepOutlastsRestartsRebootsAndEmptyDisks(t *testing.T) {
 }
 
 func TestAcceptTimeNeedsAMajorityAndReachesEveryNode(t *testing.T) {
-	forEachClockStep(t, 3, 2, func(t *testing.T, p procedure, step time.Duration) {
+	forEachClockStep(t, 2, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		stepClocks(step, p.ListMachines()...)
 		for _, m := range append(p.ListMachines(2), p.Sites[1][1]) {
@@ -255,7 +255,7 @@ func TestStepBeforeTheBootstrapCanBeAccepted(t *testing.T) {
 }
 
 func TestNewPartitionWaitsForAcceptTime(t *testing.T) {
-	forEachClockStep(t, 3, 1, func(t *testing.T, p procedure, step time.Duration) {
+	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		for site := range p.Sites {
 			m := p.AddMachine(site)
