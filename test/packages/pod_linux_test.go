@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,21 +30,34 @@ type podTemplate struct {
 			Name string
 			Path string `yaml:"mountPath"`
 		} `yaml:"volumeMounts"`
+		LivenessProbe  httpProbe `yaml:"livenessProbe"`
+		ReadinessProbe httpProbe `yaml:"readinessProbe"`
 	}
 	Volumes []struct {
 		Name     string
 		HostPath struct{ Path string } `yaml:"hostPath"`
 	}
+	// claimName is the name of the persistent volume.
+	claimName string
+}
+
+type httpProbe struct {
+	Request struct{ Scheme, Port, Path string } `yaml:"httpGet"`
 }
 
 func readPodTemplate(t *testing.T) podTemplate {
 	manifest, err := os.ReadFile(filepath.Join(repositoryRoot, "deploy/kubernetes/site.yaml"))
 	testutil.RequireNoError(t, err)
 	var statefulSet struct {
-		Spec struct{ Template struct{ Spec podTemplate } }
+		Spec struct {
+			Template struct{ Spec podTemplate }
+			Claims   []struct{ Metadata struct{ Name string } } `yaml:"volumeClaimTemplates"`
+		}
 	}
 	testutil.RequireNoError(t, yaml.Unmarshal(manifest, &statefulSet))
-	return statefulSet.Spec.Template.Spec
+	template := statefulSet.Spec.Template.Spec
+	template.claimName = statefulSet.Spec.Claims[0].Metadata.Name
+	return template
 }
 
 // podCluster runs the container of a podTemplate as a process at each of three sites. Each mount path is replaced by a directory.
@@ -144,6 +158,20 @@ func (c *podCluster) connectToFirstSite() *redis.Client {
 	return client
 }
 
+// waitForProbes returns once both probes of the first site's container succeed.
+func (c *podCluster) waitForProbes(configuration *tls.Config) {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: configuration, DisableKeepAlives: true}}
+	for _, probe := range []httpProbe{c.template.Containers[0].LivenessProbe, c.template.Containers[0].ReadinessProbe} {
+		port := c.firstPort + map[string]int{"peer": 1, "admin": 2}[probe.Request.Port]
+		request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, fmt.Sprintf("%s://127.0.0.1:%d%s", probe.Request.Scheme, port, probe.Request.Path), nil)
+		testutil.RequireNoError(c.t, err)
+		testutil.WaitUntil(c.t, "status 200 from "+request.URL.String(), func() bool {
+			response, err := client.Do(request)
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
+}
+
 // readAfterPodReplacement writes a key, kills all pods, and replaces a bare majority, which serves only if it has not rebooted.
 // It returns the first successful read of the key, or the last error within testutil.Timeout.
 func readAfterPodReplacement(t *testing.T, template podTemplate) (string, error) {
@@ -152,6 +180,7 @@ func readAfterPodReplacement(t *testing.T, template podTemplate) (string, error)
 	cluster.runCommand("init --config cluster.toml --ca-file certificates/ca.crt --user admin --password-file admin.password")
 	client := cluster.connectToFirstSite()
 	testutil.RequireNoError(t, client.Set(t.Context(), "seat", "sold", 0).Err())
+	cluster.waitForProbes(client.Options().TLSConfig)
 	for _, killPod := range killFunctions {
 		killPod()
 	}
@@ -177,4 +206,16 @@ func TestReplacedPodWithoutHostPathCountsAsReboot(t *testing.T) {
 	template.Volumes = nil
 	_, err := readAfterPodReplacement(t, template)
 	testutil.RequireError(t, err, "NOQUORUM")
+}
+
+func TestDocumentedDataDirectoryIsOnThePersistentVolume(t *testing.T) {
+	manual, err := os.ReadFile(filepath.Join(repositoryRoot, "docs/operations.md"))
+	testutil.RequireNoError(t, err)
+	template := readPodTemplate(t)
+	for _, mount := range template.Containers[0].Mounts {
+		if mount.Name == template.claimName && strings.Contains(string(manual), `data_directory = "`+mount.Path+"/") {
+			return
+		}
+	}
+	t.Fatalf("no mount of the volume %q contains the data_directory of docs/operations.md", template.claimName)
 }
