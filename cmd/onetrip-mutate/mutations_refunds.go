@@ -125,4 +125,13 @@ var refundMutations = []mutation{
 	{"tokens: a fingerprint has known collisions", "command/token.go",
 		"HasDigest: !x.usesLegacyRules", "HasDigest: false",
 		"command.TestCommandsWithEqualHashesDoNotShareAToken"},
+	{"RENAME moves a counter away from its refunds", "command/entry_move.go",
+		"e.Incarnation != 0", "false",
+		"command.TestRename"},
+	{"RENAME overwrites a counter", "command/entry_move.go",
+		"destination.Incarnation != 0", "false",
+		"command.TestRename"},
+	{"RENAME shares the memory of refunds with its source", "command/entry_move.go",
+		"slices.Clone(e.Refunds)", "slices.Clip(e.Refunds)",
+		"command.TestRename"},
 }

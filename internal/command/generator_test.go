@@ -25,6 +25,7 @@ var sharedTemplates = []string{
 	"DELEX key value value", "EXPIRE key seconds", "EXPIRE key seconds condition", "PEXPIRE key milliseconds condition condition",
 	"EXPIREAT key unixseconds condition", "PEXPIREAT key unixmilliseconds", "PERSIST key",
 	"GETRANGE key number number", "GETRANGE key offset offset", "SETRANGE key offset value",
+	"INCRBYFLOAT key float", "RENAME key key", "RENAMENX key key",
 }
 
 var placeholders = map[string][]string{
@@ -32,6 +33,7 @@ var placeholders = map[string][]string{
 	"number":    {"0", "1", "2", "5", "-1", "-4", "10", "9223372036854775807", "-9223372036854775808", "badnumber"},
 	"badnumber": {"x", "empty", "+1", "-0", "01", "9223372036854775808", "-9223372036854775809", "99999999999999999999"},
 	"offset":    {"0", "1", "2", "7", "30", "-1", "-2", "-25", "badnumber"},
+	"float":     {"0", "1", "-2.0", "3e2", "0x10", "inf", "nan", "x", "empty"}, // exact in the long double of every platform
 	"badtime":   {"0", "-1", "badnumber", "-9223372036854775808"},
 	"expiry":    {"EX seconds", "PX milliseconds", "EXAT unixseconds", "PXAT unixmilliseconds"},
 	"setoption": {"NX", "XX", "GET", "KEEPTTL", "PERSIST", "IFEQ value", "IFNE value", "expiry", "expiry"},

@@ -70,7 +70,7 @@ func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
 
 func (x *executor) runInvocation(i *registry.Instruction) {
 	err := errCopiedSize
-	if x.copiedBytes <= maxCopiedBytes {
+	if x.copiedBytes += i.Invocation.Spec.CostBytes; x.copiedBytes <= maxCopiedBytes {
 		outerCaller := x.caller
 		x.caller = i
 		err = i.Invocation.Spec.Run(x, i.Invocation.Arguments)

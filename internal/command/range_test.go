@@ -8,8 +8,9 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
+const copyError = "-ERR transaction exceeds the limit of 16777216 bytes (16 MiB) of values of which it reads or replaces a part, counting 16 KiB for each INCRBYFLOAT"
+
 func TestRanges(t *testing.T) {
-	const copyError = "-ERR transaction exceeds the limit of 16777216 bytes (16 MiB) of values of which it reads or replaces a part"
 	runScripts(t, map[string]string{
 		"a token applies SETRANGE once": `
 			ONCE t SETRANGE a 0 first => :5

@@ -2,7 +2,6 @@ package command
 
 import (
 	"encoding/binary"
-	"errors"
 	"iter"
 	"math/big"
 	"slices"
@@ -59,7 +58,7 @@ func (e *entry) AttachRefund(i *registry.Instruction) error {
 	var err error
 	switch {
 	case !e.HasValue:
-		err = errors.New("ERR no such key")
+		err = registry.ErrNoSuchKey
 	case index < 0 && len(e.Refunds) >= rowformat.MaxRefunds:
 		err = errRefundCount
 	case x.bindsRefunds():

@@ -1,4 +1,4 @@
-// Package counter has the commands that add to an integer value.
+// Package counter has the commands that add to a numeric value.
 package counter
 
 import (
@@ -17,6 +17,10 @@ var Family = registry.Family{
 		{Name: "incrby", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseIncrement(1)},
 		{Name: "decrby", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseIncrement(-1)},
 		{Name: "increx", Class: registry.ClassWrite, Arity: -2, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseIncrEx},
+		{
+			Name: "incrbyfloat", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey,
+			Run: runFloatIncrement, CostBytes: floatCostBytes,
+		},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
 		registry.OpcodeIncrement: {WordCount: 1, RunKey: runIncrement, Options: registry.OptionAmount},

@@ -13,6 +13,7 @@ var (
 	ErrSyntax        = errors.New("ERR syntax error")
 	ErrNotInteger    = errors.New("ERR value is not an integer or out of range")
 	ErrOverflow      = errors.New("ERR increment or decrement would overflow")
+	ErrNoSuchKey     = errors.New("ERR no such key")
 	ErrCrossSlot     = Refuse(errors.New("CROSSSLOT Keys in request don't hash to the same slot"))
 	ErrKeyTooLarge   = NewLimitError("key", rowformat.MaxKeyBytes, "bytes (4 KiB)")
 	ErrValueTooLarge = NewLimitError("value", rowformat.MaxValueBytes, "bytes (1 MiB)")

@@ -58,6 +58,8 @@ type Spec struct {
 	// EstimateLength, unless nil, returns the least length of the value that Run stores at its first key.
 	// Flow control needs it if that can exceed the length of arguments.
 	EstimateLength func(arguments [][]byte) int
+	// CostBytes is what each call of a slow Run counts toward the limit on the values that a transaction loads and stores.
+	CostBytes int
 
 	// Parse replaces Run in a command that has its own Opcode.
 	Parse Parser
@@ -71,6 +73,7 @@ type KeyRange struct{ FirstKey, LastKey, KeyStep int }
 // The frequent values of KeyRange.
 var (
 	OneKey  = KeyRange{FirstKey: 1, LastKey: 1, KeyStep: 1}
+	TwoKeys = KeyRange{FirstKey: 1, LastKey: 2, KeyStep: 1}
 	AllKeys = KeyRange{FirstKey: 1, LastKey: -1, KeyStep: 1}
 )
 

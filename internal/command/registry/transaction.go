@@ -32,6 +32,8 @@ type Key interface {
 	AppendValue(suffix []byte)
 	// RemoveValue deletes the key, if it exists, and drops its refunds.
 	RemoveValue()
+	// MoveTo replaces another key by this existing one, with its deadline and refunds. It fails if either is a counter of ONEXPIRE.
+	MoveTo(destination Key) error
 
 	HasDeadline() bool
 	// RemoveDeadline drops the deadline and the refunds, and reports whether there were any.

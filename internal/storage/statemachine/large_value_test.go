@@ -106,7 +106,7 @@ func TestLargeValuesBehaveAsWholeRows(t *testing.T) {
 	lines := rapid.SampledFrom([]string{
 		"APPEND k a", "APPEND k bc", "APPEND k " + long, "SET k " + long, "SET k " + short, "SET k 1 KEEPTTL", "GET k",
 		"EXPIRE k 1000", "PEXPIRE k 3", "PERSIST k", "GETEX k EX 9", "STRLEN k", "INCR k", "GETDEL k", "DELIFEQ k " + long + "a",
-		"GETRANGE k 4990 5010", "GETRANGE k -3 -1", "SETRANGE k 2 x", "SETRANGE k 5000 y",
+		"GETRANGE k 4990 5010", "GETRANGE k -3 -1", "SETRANGE k 2 x", "SETRANGE k 5000 y", "RENAME k {k}other", "RENAME {k}other k",
 	})
 	rapid.Check(t, func(r *rapid.T) {
 		m, _ := openMachine(r, disktest.New(0), rapid.SampledFrom([]memoryLimits{smallLimits, largeLimits}).Draw(r, "limits"))

@@ -28,6 +28,8 @@ var commandCases = []string{
 	"SET $KEY $VALUE => GETSET $KEY $VALUE", "SET $KEY $VALUE => GETDEL $KEY", "SET $KEY $VALUE => GETEX $KEY EX 60",
 	"MSET $PAIRS", "MSETNX $PAIRS", "MSETEX $COUNT $PAIRS EX 60",
 	"INCR $KEY", "DECR $KEY", "INCRBY $KEY 2", "DECRBY $KEY 2", "INCREX $KEY BYINT 2 UBOUND 9",
+	"SET $KEY $VALUE => GETRANGE $KEY 1 -2", "SET $KEY $VALUE => SETRANGE $KEY 0 $VALUE",
+	"SET $KEY $FLOAT => INCRBYFLOAT $KEY $FLOAT", "SET $OTHER $VALUE => RENAME $OTHER $KEY", "SET $OTHER $VALUE => RENAMENX $OTHER $KEY",
 	"MSET $PAIRS => DEL $KEYS", "MSET $PAIRS => UNLINK $KEYS",
 	"SET $KEY $VALUE => DELEX $KEY IFEQ $VALUE", "SET $KEY $VALUE => DELIFEQ $KEY $VALUE",
 	"SET $KEY $VALUE => EXPIRE $KEY 60", "SET $KEY $VALUE => PEXPIRE $KEY 60000",
@@ -126,6 +128,8 @@ func (i commandInput) expandWord(word string) []any {
 		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, rowformat.MaxKeyBytes-len(i.tag+word)))}
 	case "$VALUE":
 		return []any{strings.Repeat("v", i.selectSize(32, rowformat.MaxValueBytes))}
+	case "$FLOAT": // No finite number has more than 4,933 integer digits.
+		return []any{strings.Repeat("1", i.selectSize(2, 4932)) + ".25"}
 	case "$COUNT":
 		return []any{i.selectSize(2, command.MaxWriteKeys)}
 	case "$KEYS":

@@ -1,0 +1,32 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command/registry"
+)
+
+// A refund finds its counter by name, and a counter has no list of its refunds. See journal/design/small-commands.md.
+var (
+	errCounterIsSource      = errors.New("ERR the source key is a counter of ONEXPIRE, and its refunds would not follow it")
+	errCounterIsDestination = errors.New("ERR the destination key is a counter of ONEXPIRE; use SET to keep its refunds, or DEL it first to cancel them")
+)
+
+// MoveTo implements registry.Key. Each name keeps its own tombstone.
+func (e *entry) MoveTo(key registry.Key) error {
+	destination := key.(*entry)
+	if e.Incarnation != 0 {
+		return errCounterIsSource
+	}
+	if destination.Incarnation != 0 {
+		return errCounterIsDestination
+	}
+	moved := e.Record
+	moved.Refunds, moved.Tombstone = slices.Clone(e.Refunds), destination.Tombstone
+	destination.Record = moved
+	destination.UpdateValue(bytes.Clone(e.LoadValue()))
+	e.RemoveValue()
+	return nil
+}
