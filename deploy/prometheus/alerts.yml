@@ -1,5 +1,5 @@
 # Example alert rules for Onetrip. They assume one Prometheus job for each cluster. OnetripNodeDown and
-# OnetripClusterDown assume that it is named "onetrip". docs/operations.md has a runbook under the name of each alert.
+# OnetripClusterDown assume that it is named "onetrip". docs/runbooks.md has a runbook under the name of each alert.
 # After a change, run: promtool test rules alerts_test.yml
 groups:
   - name: onetrip

@@ -90,7 +90,7 @@ func TestFallbackRouteLastsAsLongAsTheLag(t *testing.T) {
 
 // The operations that slowStart withholds wait too.
 func TestBurstOnAnIdlePartitionQueuesTheDocumentedCount(t *testing.T) {
-	const expected = 22_528 // docs/operations.md
+	const expected = 22_528 // docs/overload.md
 	var d admissionDriver
 	d.runSteps(time.Millisecond, 0, baselineLimit+maxWaitingCount)
 	if d.queue.waitingCount != expected {

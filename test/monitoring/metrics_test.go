@@ -16,7 +16,7 @@ import (
 const (
 	rulesPath     = "../../deploy/prometheus/alerts.yml"
 	ruleTestsPath = "../../deploy/prometheus/alerts_test.yml"
-	referencePath = "../../docs/monitoring.md"
+	referencePath = "../../docs/metrics.md"
 )
 
 // findMatches returns the first group of each match of pattern in a file.
@@ -42,7 +42,7 @@ func TestEveryAlertIsTestedAndDocumented(t *testing.T) {
 	if len(alerts) == 0 {
 		t.Fatalf("%s has no alert", rulesPath)
 	}
-	for _, path := range []string{ruleTestsPath, referencePath, "../../docs/operations.md"} {
+	for _, path := range []string{ruleTestsPath, "../../docs/monitoring.md", "../../docs/runbooks.md"} {
 		named := slices.Compact(slices.Sorted(slices.Values(findMatches(t, path, namePattern))))
 		if expected := slices.Sorted(slices.Values(alerts)); !slices.Equal(named, expected) {
 			t.Errorf("%s names the alerts\n%v; expected\n%v", path, named, expected)
