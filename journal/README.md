@@ -25,6 +25,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
 - [The command executor: payloads and working copies](design/command-executor.md)
+- [A registry of commands, with typed replies](design/command-registry.md)
 - [Compaction under the full load](design/compaction-pacing.md)
 - [Congestion control on peer connections](design/congestion-control.md)
 - [One coordinator, named by the epoch](design/coordinator.md)
@@ -64,8 +65,10 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Moving slots between partitions](design/moving-slots.md)
 - [Mutation checks and bounded exploration](design/mutation-checks.md)
 - [One demanding client](design/neighbours.md)
+- [Package node is only assembly](design/node-is-only-assembly.md)
 - [Simulating whole nodes](design/node-simulation.md)
 - [Offsets, and the `auto` optimizer](design/offsets-and-auto.md)
+- [One computation of health](design/one-health-computation.md)
 - [One command for a whole transaction](design/onetrip-exec.md)
 - [Lag as the limiter's signal, and two faults of slow links](design/overload-lag.md)
 - [Packages](design/packages.md)
@@ -111,6 +114,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 ## Reviews and independent checks
 
 - [Audit of the documented limits](reviews/caveat-audit.md)
+- [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
+- [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
@@ -125,6 +130,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
+- [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
+- [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
 
 ## Bugs
 
@@ -323,6 +330,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
 - [One site's slow inbound links give `-UNKNOWN` at the other sites](bugs/slow-inbound-links-stall-other-sites.md)
 - [One slow link delayed the holds of a bare majority](bugs/slow-link-delays-holds-of-bare-majority.md)
+- [Slow name lookups stopped every call between nodes](bugs/slow-name-lookup-stops-calls.md)
 - [A site with heavy jitter stopped the other two](bugs/slow-site-freezes-the-others.md)
 - [A small idle node refuses half of a bulk load](bugs/small-node-refuses-bulk-load.md)
 - [Pipelines of small `STALEGET`s got `-OVERLOADED`](bugs/small-stale-reads-are-refused.md)
@@ -353,6 +361,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`trust-disk` skipped a replica that a move had stopped](bugs/trust-disk-skips-moving-replica.md)
 - [TTL was hours too low while the sites disagreed on the time](bugs/ttl-is-wrong-in-open-interval.md)
 - [Two old disks and two late sites lose a sale](bugs/two-old-disks-lose-a-sale.md)
+- [A committed payload that could not be decoded was skipped](bugs/undecodable-payload-is-skipped.md)
 - [The undo of a move blocked the replacement of a dead node](bugs/undone-move-blocks-repair.md)
 - [A halted replica served its wrong rows after an undone replacement](bugs/undone-move-serves-wrong-rows.md)
 - [An import refunded a hold that a damaged line had sold](bugs/unidentified-line-refunds-hold.md)
@@ -360,6 +369,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An `-UNKNOWN` write can take effect after a later command](bugs/unknown-write-takes-effect-late.md)
 - [A sudden loss of bandwidth gave many writes `-UNKNOWN`](bugs/unknown-writes-after-bandwidth-loss.md)
 - [Severe CPU overload gives `-UNKNOWN`, and then no commits](bugs/unknown-writes-under-cpu-overload.md)
+- [A parent directory with the mode 0711 stopped a node](bugs/unreadable-parent-stops-node.md)
 - [After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`](bugs/upgrade-breaks-cluster-client-scan.md)
 - [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
 - [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)

@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 )
 
-// The limits of docs/performance.md.
+// The recovery targets of journal/reviews/targets-and-earlier-runs.md.
 const (
 	oneCrashWriteLimit = 600 * time.Millisecond
 	twoCrashWriteLimit = 900 * time.Millisecond
