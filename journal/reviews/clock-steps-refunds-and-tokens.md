@@ -28,13 +28,16 @@ Seven real processes of 482090b stored holds, refunds and tokens, were killed, a
 a power loss of every site, a step ahead, and its acceptance during a merge. Counters were deleted, overwritten, expiring, missing, 9 KB long, or in a cycle, each with an unbound and a bound refund.
 Two backups and two exports, from the pending steps and the merge, went into new clusters. All five clusters ended with the documented counts, and `verify` passed in each. No repeated `ONCE` or `TOKEN` ran again in the source or after a restore.
 
+A step interrupted a restore and an import of 30,000 holds. Both resumed after `accept-time`, with exact counts. The holds that the restore had written before the step were late by it.
+A token with a retention of 60 s lasted 61.7 s across two accepted steps. I ran no backup or export that spans a step.
+
 ## Limits
 
 - "No node can tell a slew" was false. Linux has `CLOCK_MONOTONIC_RAW`, which no daemon adjusts. And chrony by default steps only at its start, and later slews by up to a twelfth, so this is the usual form of a faulty server.
   A fix needs a holdover that follows agreements only within a rate budget, and a raw reading in place of Go's monotonic one on the hot path. It is not built. The manual now has the daemon's settings, and there is an expected-failure test.
 - "Within about 2 s" omitted that a step is stored only while f+1 stepped sites talk. Corrected.
-- A continuation is a guess at the time, and nodes have different bounds. In 15 of the 2,000 sequences the time still advanced, outside the case of four rebooted clocks that are ahead. In nine it moved by under a minute while the sites converged.
-  The other six combined reboots with steps in both directions, at most sites. The manual said "late", and now also says "early".
+- A continuation is a guess at the time, and nodes have different bounds. In 16 of the 2,000 sequences the time still advanced, apart from about 130 with four rebooted clocks that are ahead. In ten it moved by under a minute while the sites converged.
+  The other six moved by two hours, after reboots and steps in both directions at most sites. The manual said "late", and now also says "early".
 - The argument for a step ahead across a reboot of f+1 machines holds if no running node has a pending step.
 
 ## Changed tests
