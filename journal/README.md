@@ -46,6 +46,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cost of a client's request](design/front-end.md)
 - [Deadlines from a node whose clocks all stood still](design/frozen-clocks.md)
 - [Proposals far ahead of the clock](design/future-proposals.md)
+- [Separating the guides from the reference](design/guides-and-reference.md)
 - [Reads of hot keys](design/hot-reads.md)
 - [Huge pages for the Go heap](design/huge-pages.md)
 - [Idle connections at the limit](design/idle-connections.md)
