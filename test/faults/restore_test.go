@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -55,6 +56,10 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 	var readOnce sync.Once
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: target.getNode("tokyo").AdminAddress})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/data/target" {
+			serveTargetWithoutOtherNodes(writer, request, target.getAdmin("tokyo"))
+			return
+		}
 		if keyCount, _ := target.getAdmin("tokyo").CountKeys(request.Context()); keyCount == 2 {
 			readOnce.Do(func() {
 				if scanned, err := readScannedKeys(request.Context()); err == nil {
@@ -85,4 +90,16 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// serveTargetWithoutOtherNodes hides the members' addresses, so that a restore repeats a failed request through the proxy.
+func serveTargetWithoutOtherNodes(writer http.ResponseWriter, request *http.Request, client admin.Client) {
+	target, err := client.GetDataTarget(request.Context())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	target.AdminAddresses = nil
+	writer.Header().Set("Onetrip-Founding", target.Bootstrap)
+	_ = json.NewEncoder(writer).Encode(target) // The restore reports a truncated response.
 }
