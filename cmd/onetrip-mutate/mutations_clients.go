@@ -74,4 +74,13 @@ var clientMutations = []mutation{
 	{"clients: a client that continues after a failed EXEC gets further replies", "frontend/server/stepwise_exec.go",
 		"hasSuccessor.Store(true)", "hasSuccessor.Store(false)",
 		"frontend/server.TestOnlyAnUnidentifiedSilentClientIsClosedAfterAFailedStepwiseExec"},
+	{"clients: a tag with a wildcard selects one slot", "command/pattern.go",
+		`"*?["`, `"*["`,
+		"command.TestPatternsWithTagsMatchRedis"},
+	{"clients: an empty tag selects one slot", "command/pattern.go",
+		`'}') <= 0`, `'}') < 0`,
+		"command.TestPatternsWithTagsMatchRedis"},
+	{"clients: TIME reports an uncertain time", "command/unix_time.go",
+		` || width > maxReportedTimeError`, ``,
+		"command.TestTransactionWithAnUncertainTimeIsRefused"},
 }

@@ -65,7 +65,7 @@ func (t *Transaction) ListSpecs() []*registry.Spec {
 }
 
 // AddCommand appends a command, given the result of FindSpec. After an error the transaction must be discarded.
-// It accepts data commands, TOKEN, CHECK, PING, ECHO, SELECT and UNWATCH. As in Redis, a shared
+// It accepts data commands, TOKEN, CHECK, UNWATCH and the connection commands with a parser. As in Redis, a shared
 // command with bad options is accepted, and its error is an element of the reply to EXEC.
 func (t *Transaction) AddCommand(spec *registry.Spec, arguments [][]byte) error {
 	if t.byteCount += countBytes(arguments); t.byteCount > MaxRequestBytes {

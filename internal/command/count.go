@@ -14,8 +14,8 @@ import (
 // firstCountRowLimit bounds the first pair of scans of a DBSIZE. A row counts once more for each LongValueBytes.
 const firstCountRowLimit = 1024
 
-// ReplyLongCount is the reply of Read to a DBSIZE that needs further scans. CountKeys then has the reply.
-const ReplyLongCount = "-OVERLOADED DBSIZE could not count the keys of moving slots in time\r\n"
+// ReplyLongScan is the reply of Read to a KEYS, or to a DBSIZE that needs further scans. ReadSnapshot then has the reply.
+const ReplyLongScan = "-OVERLOADED the keys could not be scanned in time\r\n"
 
 // KeyCounter has the rows and the number of client keys at one checkpoint.
 type KeyCounter interface {
@@ -23,11 +23,13 @@ type KeyCounter interface {
 	GetKeyCount() int64
 }
 
-// CountKeys returns the reply to the DBSIZE in payload, however many rows that takes.
-func CountKeys(rows KeyCounter, payload []byte) (reply []byte) {
-	x, err := acquireExecutor(nil, order.Interval{}, payload)
+// ReadSnapshot returns the reply to the KEYS or DBSIZE in payload. It may scan many rows.
+func ReadSnapshot(rows KeyCounter, now order.Interval, payload []byte) (reply []byte) {
+	x, err := acquireExecutor(nil, now, payload)
 	defer x.returnToPool()
-	if x.failure = err; err == nil {
+	if x.failure = err; err == nil && x.program.isSingle(registry.OpcodeListKeys) {
+		x.runListKeys(&x.program.instructions[0], rows)
+	} else if err == nil {
 		x.runCountKeys(&x.program.instructions[0], rows, math.MaxInt)
 	}
 	return x.copyReply()
@@ -54,7 +56,7 @@ func (x *executor) runCountKeys(i *registry.Instruction, rows KeyCounter, maxRow
 			return
 		}
 	}
-	x.reply.WriteConstant(ReplyLongCount)
+	x.reply.WriteConstant(ReplyLongScan)
 }
 
 // listUnpurgedGaps returns the slots outside counted that are not purged.
@@ -73,7 +75,7 @@ func (x *executor) listUnpurgedGaps(rows rowformat.RowScanner, counted slotmap.T
 // scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.
 func (x *executor) scanKeyCount(rows rowformat.RowScanner, slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
 	for _, run := range slots {
-		rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.First), rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.Last+1), func(_, encoded []byte) bool {
+		scanRecords(rows, run, func(_, encoded []byte) bool {
 			var stored rowformat.Record
 			if x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded)); stored.HasValue {
 				keyCount++
@@ -86,4 +88,8 @@ func (x *executor) scanKeyCount(rows rowformat.RowScanner, slots slotmap.Table, 
 		}
 	}
 	return keyCount, true
+}
+
+func scanRecords(rows rowformat.RowScanner, run slotmap.Run, visit func(storageKey, encoded []byte) bool) {
+	rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.First), rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.Last+1), visit)
 }

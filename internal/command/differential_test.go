@@ -127,7 +127,7 @@ func (c *comparison) compareTransaction(commands [][][]byte) {
 func TestRepliesMatchRedis(t *testing.T) {
 	testutil.SkipIfShort(t)
 	redis := startRedis(t)
-	queuedTemplates := append([]string{"PING", "ECHO value", "UNWATCH", "NOSUCHCOMMAND value"}, sharedTemplates...)
+	queuedTemplates := append([]string{"PING", "ECHO value", "UNWATCH", "ROLE", "WAIT number number", "NOSUCHCOMMAND value"}, sharedTemplates...)
 	for seed := range *differentialSeeds {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			redis.t = t
@@ -185,7 +185,6 @@ func TestScanPatternsMatchRedis(t *testing.T) {
 		redis.runLine(line)
 		database.runLine(line)
 	}
-	sortWords := func(reply string) []string { return slices.Sorted(strings.FieldsSeq(reply)) }
 	for range 3000 {
 		line := "SCAN 0 COUNT 1000 MATCH " + generateText(`abc**?[[]^-\`)
 		if actual, expected := database.runLine(line), formatReply(redis.runLine(line)); !slices.Equal(sortWords(actual), sortWords(expected)) {

@@ -70,11 +70,12 @@ func registerCommand(spec *registry.Spec) error {
 	return nil
 }
 
-// executorFamily has the opcodes that belong to no command.
+// executorFamily has the opcodes that belong to no command, or need the whole executor.
 var executorFamily = registry.Family{Opcodes: map[registry.Opcode]registry.Definition{
 	registry.OpcodeLiteral:           {WordCount: 1, Traits: registry.TraitReadOnly, Run: runLiteral},
 	registry.OpcodeLiteralByPresence: {WordCount: 3, RunKey: runLiteralByPresence},
 	registry.OpcodeInvoke:            {WordCount: 1, Traits: registry.TraitKeys | registry.TraitVariadic, Run: bindExecutor((*executor).runInvocation)},
+	registry.OpcodeTime:              {Traits: registry.TraitReadOnly, Run: bindExecutor((*executor).runTime)},
 	registry.OpcodeSweepTokens:       {WordCount: 1, Traits: registry.TraitInternal | registry.TraitStandalone | registry.TraitVariadic},
 	registry.OpcodeRaiseTokenBound:   {Traits: registry.TraitInternal | registry.TraitStandalone, Options: registry.OptionAmount},
 	registry.OpcodeSweepKeys: {

@@ -14,6 +14,7 @@ import (
 
 var fuzzLines = []string{
 	"GETRANGE {e}hold 0 -1", "SETRANGE {e}hold 3 x", "MULTI SETRANGE {e}a 1 {e}a; GETRANGE {e}a 1 2",
+	"KEYS {e}*", "SCAN 0 MATCH {e}*", "MULTI TIME; ROLE; WAIT 1 0; INCR {e}stock",
 	"INCRBYFLOAT {e}stock 1.5e3", "RENAME {e}hold {e}a", "MULTI RENAMENX {e}hold {e}a; EXPIRE {e}a 0",
 	"MGET {e}hold {e}stock", "SET {e}hold 1 IFEQ 1 GET EX 5", "INCREX {e}stock BYINT -1 LBOUND 0 SATURATE", "PEXPIRE {e}hold 0 LT",
 	"ONCE t APPEND {e}hold x", "RESOLVE {e} t 1", "RESOLVE {e} u 1", "SCAN 0 MATCH *[a-z]", "DBSIZE", "MSETEX 1 {e}hold 1 KEEPTTL",

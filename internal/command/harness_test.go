@@ -164,7 +164,9 @@ func (d *database) submitOperation(operation command.Operation, err error) strin
 		return "-" + err.Error() + "\r\n"
 	}
 	if operation.Kind != command.KindWrite {
-		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); ok {
+		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); string(reply) == command.ReplyLongScan {
+			return string(command.ReadSnapshot(d.state, d.getInterval(), operation.Payload))
+		} else if ok {
 			return string(reply)
 		}
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"strconv"
@@ -24,14 +25,20 @@ const (
 	maxScanCost, valueBytesPerScanCost = registry.MaxReplyBytes / 2, 4
 )
 
+var errPatternTooLarge = registry.NewLimitError("pattern", rowformat.MaxKeyBytes, "bytes (4 KiB)")
+
 // scanFamily has the commands that scan the store, which a registry.Transaction cannot.
 var scanFamily = registry.Family{
 	Commands: []*registry.Spec{
 		{Name: "scan", Class: registry.ClassPartitionRead, Arity: -2, Flags: strings.Fields("readonly"), Parse: parseScan},
+		{Name: "keys", Class: registry.ClassPartitionRead, Arity: 2, Flags: strings.Fields("readonly"), Parse: parseListKeys},
 		{Name: "dbsize", Class: registry.ClassPartitionRead, Arity: 1, Flags: strings.Fields("readonly fast"), Parse: registry.ParseKeys(registry.OpcodeCountKeys)},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
 		registry.OpcodeCountKeys: {Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead), Options: registry.OptionPattern},
+		registry.OpcodeListKeys: {
+			WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead), Options: registry.OptionPattern,
+		},
 		registry.OpcodeScan: {
 			Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead),
 			Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionPattern | registry.OptionOtherType,
@@ -44,6 +51,9 @@ var scanFamily = registry.Family{
 type cursor uint64
 
 const cursorLimit cursor = slotmap.SlotCount << 32
+
+// newSlotCursor returns the position before the keys of slot.
+func newSlotCursor(slot uint16) cursor { return cursor(slot) << 32 }
 
 func (c cursor) getSlot() uint16 { return uint16(c >> 32) }
 
@@ -74,7 +84,7 @@ func parseScan(_ *registry.Spec, arguments [][]byte) (registry.Instruction, erro
 			}
 		case registry.IsKeyword(rest[0], "match"):
 			if len(rest[1]) > rowformat.MaxKeyBytes {
-				return parsed, registry.NewLimitError("pattern", rowformat.MaxKeyBytes, "bytes (4 KiB)")
+				return parsed, errPatternTooLarge
 			}
 			parsed.Options, parsed.Operand = parsed.Options|registry.OptionPattern, rest[1]
 		case registry.IsKeyword(rest[0], "type"):
@@ -83,13 +93,16 @@ func parseScan(_ *registry.Spec, arguments [][]byte) (registry.Instruction, erro
 			return parsed, registry.ErrSyntax
 		}
 	}
+	parsed.Amount = max(parsed.Amount, int64(newSlotCursor(findPatternSlots(parsed.Operand).First)))
 	return parsed, nil
 }
 
 func (x *executor) runPartitionRead(i *registry.Instruction) {
 	switch {
 	case !x.isReading:
-		x.reply.WriteError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
+		x.reply.WriteError(errors.New("ERR SCAN, KEYS and DBSIZE cannot run as a proposal"))
+	case i.Opcode == registry.OpcodeListKeys:
+		x.reply.WriteConstant(ReplyLongScan)
 	case i.Opcode == registry.OpcodeCountKeys:
 		x.runCountKeys(i, x.state, firstCountRowLimit)
 	default:
@@ -100,9 +113,10 @@ func (x *executor) runPartitionRead(i *registry.Instruction) {
 // runScan replies with one page. A page ends only between hash prefixes, so that a full iteration
 // returns exactly once each key that exists throughout it.
 func (x *executor) runScan(i *registry.Instruction) {
-	next := cursorLimit
+	end := newSlotCursor(findPatternSlots(i.Operand).Last + 1)
+	next := end
 	if i.HasOption(registry.OptionLowerBound) {
-		next = cursor(i.LowerBound)
+		next = min(cursor(i.LowerBound), end)
 	}
 	var page registry.Reply
 	previous := cursor(i.Amount)
@@ -117,26 +131,29 @@ func (x *executor) runScan(i *registry.Instruction) {
 			return false
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.Operand))+len(encoded)/valueBytesPerScanCost
-		var stored rowformat.Record
-		if x.failure = stored.DecodeRecord(encoded); x.failure != nil {
-			return false
-		}
-		stored.DelayLegacyDeadline(x.now.legacyDelay)
-		if stored.HasValue && !stored.IsExpired(x.now.earliest) && !i.HasOption(registry.OptionOtherType) &&
+		if x.hasLiveValue(encoded) && !i.HasOption(registry.OptionOtherType) &&
 			(!i.HasOption(registry.OptionPattern) || matchPattern(i.Operand, key)) {
 			page.WriteBulk(key)
 			keyCount++
 		}
-		return true
+		return x.failure == nil
 	}
-	for from, to := previous.buildStorageKey(), next.buildStorageKey(); from != nil; {
+	for from, to := previous.buildStorageKey(), next.buildStorageKey(); from != nil && previous < end; {
 		if from = x.state.ScanBounded(from, to, maxScannedKeys, visitRow); len(from) >= rowformat.RecordPrefixBytes && decodeCursor(from) > previous {
 			next, from = decodeCursor(from), nil
 		}
 	}
 	x.reply.WriteArrayHeader(2)
-	x.reply.WriteBulk(strconv.AppendUint(nil, uint64(next%cursorLimit), 10))
+	x.reply.WriteBulk(strconv.AppendUint(nil, uint64(next%end), 10))
 	x.reply.WriteArrayHeader(keyCount)
 	x.reply.WriteEncoded(page.Buffer)
 	x.reply.BulkBytes += page.BulkBytes
+}
+
+// hasLiveValue reports whether an encoded record has a value that has not expired. A malformed one fails the program.
+func (x *executor) hasLiveValue(encoded []byte) bool {
+	var stored rowformat.Record
+	x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded))
+	stored.DelayLegacyDeadline(x.now.legacyDelay)
+	return stored.HasValue && !stored.IsExpired(x.now.earliest)
 }

@@ -9,7 +9,7 @@ import (
 
 var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
 
-// MaySpanSlots reports whether the operation is a DBSIZE, a SCAN, or an MGET, STALEGET or EXISTS whose keys
+// MaySpanSlots reports whether the operation is a DBSIZE, a KEYS, a SCAN, or an MGET, STALEGET or EXISTS whose keys
 // may be in several slots. Any other accesses only its Slot.
 func (o *Operation) MaySpanSlots() bool {
 	if o.Kind == KindWrite || o.isSingleSlot || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
@@ -21,7 +21,7 @@ func (o *Operation) MaySpanSlots() bool {
 
 // SplitRead divides an operation for which MaySpanSlots holds into one part for each owner in table, with
 // Partition and Claims set. Slots in a gap of table form a part whose claims have version 0. A part can be
-// split again. If partIndexes is nil, the reply is the sum of the parts' replies. Otherwise it is an array
+// split again. If partIndexes is nil, the reply is the sum or the concatenation of the parts' replies. Otherwise it is an array
 // whose element i is the next element of the reply to parts[partIndexes[i]].
 func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
 	return splitRead(operation, splitter{table: table, indexes: map[int]uint16{}})
@@ -41,11 +41,11 @@ func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes 
 	switch read.Opcode {
 	case registry.OpcodeScan:
 		run := s.table.FindRun(operation.Slot)
-		run.First = operation.Slot
-		read.Options, read.LowerBound = read.Options|registry.OptionLowerBound, (int64(run.Last)+1)<<32
+		run.First, run.Last = operation.Slot, min(run.Last, max(findPatternSlots(read.Operand).Last, operation.Slot))
+		read.Options, read.LowerBound = read.Options|registry.OptionLowerBound, int64(newSlotCursor(run.Last+1))
 		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
-	case registry.OpcodeCountKeys:
-		parts, err = s.splitKeyCount(read)
+	case registry.OpcodeCountKeys, registry.OpcodeListKeys:
+		parts, err = s.splitSlots(read)
 		return parts, nil, err
 	default:
 		if parts, partIndexes = s.splitKeys(operation, read); hasTrait(&read, registry.TraitSumsParts) {
@@ -85,7 +85,7 @@ func (s *splitter) addRun(run slotmap.Run) {
 	s.claims[index] = s.claims[index].Append(run)
 }
 
-func (s *splitter) splitKeyCount(read registry.Instruction) (parts []Operation, err error) {
+func (s *splitter) splitSlots(read registry.Instruction) (parts []Operation, err error) {
 	counted := allSlots
 	if read.HasOption(registry.OptionPattern) {
 		if counted, err = slotmap.DecodeTable(read.Operand); err != nil {

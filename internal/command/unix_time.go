@@ -2,7 +2,9 @@ package command
 
 import (
 	"errors"
+	"time"
 
+	"github.com/vurelia/onetrip/internal/command/connection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
@@ -17,3 +19,10 @@ const replyPendingStep = "-NOQUORUM " + pendingStepCause + resp.RefusalSuffix + 
 
 // errPendingStep ends the run of a restore or an import.
 var errPendingStep = errors.New("ERR " + pendingStepCause)
+
+// runTime runs TIME in a transaction. It replies with the lower time bound, by which every replica judges deadlines.
+func (x *executor) runTime(*registry.Instruction) {
+	width := x.now.latest - x.now.earliest
+	x.hasUnknownTime = x.hasUnknownTime || x.now.hasPendingStep || x.now.latest == 0 || width > maxReportedTimeError
+	x.reply.WriteEncoded(connection.EncodeTime(time.UnixMilli(int64(x.now.earliest + x.now.unixOffset))))
+}

@@ -127,7 +127,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	started.charge = p.admission.chargeDryRun(submitted, dryRun)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
 	if operation.Kind == command.KindPartitionRead {
-		started.done = p.interceptLongCount(*submitted)
+		started.done = p.interceptLongScan(*submitted)
 	}
 	started.localCost = submitted.getLocalCost()
 	p.admission.localCost += started.localCost

@@ -117,6 +117,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 	p := &Partition{options: options, start: time.Now(), planner: plannerState{searchScheme: synthesis.Reconsider}}
 	p.loop, p.sweepRequests = fiber.NewPrioritized(), make(chan struct{}, 1)
 	p.inbox.wakeLoop = p.loop.Resume
+	p.backgroundReads.scanSemaphore = make(chan struct{}, 1)
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
 	// A quiescent partition must stay fresh enough for STALEGET.

@@ -41,7 +41,7 @@ func TestLongKeyCountRunsOffTheLoop(t *testing.T) {
 		t.Errorf("the reply is %q; expected %q", reply.Data, expected)
 	}
 	testutil.RequireNoError(t, p.callOnLoop(t.Context(), func() error {
-		if reply, _ := p.options.Machine.Read(p.interval, count.Payload); string(reply) != command.ReplyLongCount {
+		if reply, _ := p.options.Machine.Read(p.interval, count.Payload); string(reply) != command.ReplyLongScan {
 			return fmt.Errorf("the loop counted %q", reply)
 		}
 		return nil

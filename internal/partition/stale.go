@@ -2,7 +2,6 @@ package partition
 
 import (
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,8 @@ const (
 type backgroundReads struct {
 	queue        fairQueue
 	runningCount atomic.Int32
-	// countMutex lets one DBSIZE at a time scan a snapshot.
-	countMutex sync.Mutex
+	// scanSemaphore lets one DBSIZE or KEYS at a time scan a snapshot.
+	scanSemaphore chan struct{}
 }
 
 func (p *Partition) isLargeRead(operation *command.Operation) bool {

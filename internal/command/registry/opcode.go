@@ -37,6 +37,8 @@ const (
 	OpcodeRaiseTokenBound // Amount: the horizon
 	OpcodeClearTombstones // Amount: the latest tombstone to clear
 	OpcodeInvoke          // Words: the keys of Invocation
+	OpcodeTime
+	OpcodeListKeys // Words: the pattern; Operand: the slots to scan
 	OpcodeCount
 )
 

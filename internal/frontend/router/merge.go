@@ -38,6 +38,9 @@ func mergeReplies(replies [][]byte, partIndexes []uint16) []byte {
 	if index := slices.IndexFunc(replies, func(reply []byte) bool { return resp.Type(reply[0]) == resp.TypeError }); index >= 0 {
 		return replies[index]
 	}
+	if partIndexes == nil && resp.Type(replies[0][0]) == resp.TypeArray {
+		return concatenateArrays(replies)
+	}
 	if partIndexes == nil {
 		return sumIntegers(replies)
 	}
@@ -54,6 +57,23 @@ func sumIntegers(replies [][]byte) []byte {
 		sum += value.Integer
 	}
 	return resp.AppendInteger(nil, sum)
+}
+
+// concatenateArrays merges the parts of a KEYS. Its limit includes the framing of the elements.
+func concatenateArrays(replies [][]byte) []byte {
+	var elements []byte
+	totalCount := 0
+	for _, reply := range replies {
+		count, remainder, err := resp.ParseArrayHeader(reply)
+		if err != nil {
+			return formatMergeError(err)
+		}
+		elements, totalCount = append(elements, remainder...), totalCount+count
+	}
+	if len(elements) > registry.MaxReplyBytes {
+		return replyTooLarge
+	}
+	return append(resp.AppendArrayHeader(nil, totalCount), elements...)
 }
 
 // interleaveArrays returns the array whose element i is the next element of replies[partIndexes[i]].

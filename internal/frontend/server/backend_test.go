@@ -46,7 +46,9 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 	b.now = max(b.now+1, order.Timestamp(time.Now().UnixNano()))
 	state := b.state
 	if operation.Kind != command.KindWrite {
-		if reply, ok := command.Read(state, order.NewInstant(b.now), operation.Payload); ok {
+		if reply, ok := command.Read(state, order.NewInstant(b.now), operation.Payload); string(reply) == command.ReplyLongScan {
+			return command.ReadSnapshot(state, order.NewInstant(b.now), operation.Payload)
+		} else if ok {
 			return reply
 		}
 	}

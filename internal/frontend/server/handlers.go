@@ -35,7 +35,10 @@ var connectionHandlers = map[string]handler{
 	"readonly":  (*connection).handleNoOperation,
 	"readwrite": (*connection).handleNoOperation,
 	"reset":     (*connection).handleReset,
+	"role":      (*connection).handleRole,
 	"select":    (*connection).handleSelect,
+	"time":      (*connection).handleTime,
+	"wait":      (*connection).handleWait,
 }
 
 var errSyntax = errors.New("ERR syntax error")

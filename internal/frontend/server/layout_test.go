@@ -92,9 +92,9 @@ func TestClientAddressShowsOneMaster(t *testing.T) {
 }
 
 func TestOnlyClientAddressAnswersKeyspaceReads(t *testing.T) {
-	const refusal = " => ERR DBSIZE and SCAN are not available at a shard_address..."
+	const refusal = " => ERR DBSIZE, SCAN and KEYS are not available at a shard_address..."
 	plain, sharded := startShardServer(t)
-	sharded.connectClient().runScript("SET a 1 => OK", "SET {b}1 1 => OK", "DBSIZE"+refusal, "SCAN 0"+refusal, "SCAN 0 MATCH {b}*"+refusal)
+	sharded.connectClient().runScript("SET a 1 => OK", "SET {b}1 1 => OK", "DBSIZE"+refusal, "KEYS *"+refusal, "SCAN 0"+refusal, "SCAN 0 MATCH {b}*"+refusal)
 	plain.connectClient().runScript("DBSIZE => 2", "SCAN 0 MATCH {b}* => [0 [{b}1]]")
 }
 

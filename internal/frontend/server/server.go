@@ -147,7 +147,7 @@ func New(options Options) *Server {
 // Serve accepts connections to the client address. It returns nil after Close, which closes listener.
 func (s *Server) Serve(listener net.Listener) error { return s.acceptConnections(listener, false) }
 
-// ServeShard is Serve for the shard address, which shows the owners of the slots and refuses DBSIZE and SCAN.
+// ServeShard is Serve for the shard address, which shows the owners of the slots and refuses DBSIZE, SCAN and KEYS.
 func (s *Server) ServeShard(listener net.Listener) error { return s.acceptConnections(listener, true) }
 
 func (s *Server) acceptConnections(listener net.Listener, isShard bool) error {

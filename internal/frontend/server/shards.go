@@ -18,7 +18,7 @@ import (
 
 const probePollInterval = 10 * time.Millisecond
 
-var errKeyspaceReadAtShard = errors.New("ERR DBSIZE and SCAN are not available at a shard_address; connect to a client_address")
+var errKeyspaceReadAtShard = errors.New("ERR DBSIZE, SCAN and KEYS are not available at a shard_address; connect to a client_address")
 
 // computeMasterSeed depends only on the client's host, so each of its connections to any node is shown one master. A
 // library that is shown another one sends EXEC to a node without its WATCH.

@@ -5,6 +5,7 @@ package nodesim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -64,6 +65,27 @@ func TestSlotMoveOnLongLinksRefusesNoKeyCount(t *testing.T) {
 		p.runDuringSlotMove(32*time.Second, 200*time.Millisecond, 512, func(m *Machine, _ int) {
 			if reply := p.runCommand(m, "DBSIZE"); reply != fmt.Sprint(keyCount) {
 				t.Errorf("DBSIZE replies %q, expected %d", reply, keyCount)
+			}
+		})
+	})
+}
+
+func TestKeysReturnsEachKeyOnceDuringASlotMove(t *testing.T) {
+	runOnEquidistantSites(t, 100*time.Millisecond, func(t *testing.T, p procedure) {
+		expected := make([]string, 500)
+		var running sync.WaitGroup
+		for index := range expected {
+			expected[index] = fmt.Sprintf("{%03d}seat", index)
+			running.Go(func() { p.waitForReply(p.Sites[0][0], "OK", "SET", expected[index], "sold") })
+		}
+		running.Wait()
+		p.runDuringSlotMove(10*time.Second, 20*time.Millisecond, 512, func(m *Machine, index int) {
+			reply := p.runCommand(m, "KEYS", "*")
+			if keys := slices.Sorted(strings.FieldsSeq(strings.Trim(reply, "[]"))); !slices.Equal(keys, expected) {
+				t.Errorf("KEYS * replies %.80q with %d keys, expected each of %d once", reply, len(keys), len(expected))
+			}
+			if reply := p.runCommand(m, "KEYS", expected[index]+"*"); reply != "["+expected[index]+"]" {
+				t.Errorf("KEYS %s* replies %q, expected that key", expected[index], reply)
 			}
 		})
 	})

@@ -23,7 +23,7 @@ var commandCases = []string{
 	"MSET $PAIRS => MGET $READKEYS", "MSET $PAIRS => EXISTS $READKEYS", "MSET $PAIRS => STALEGET $READKEYS",
 	"MSET $PAIRS => STALEGET $SEATS",
 	"TTL $KEY", "PTTL $KEY", "EXPIRETIME $KEY", "PEXPIRETIME $KEY",
-	"MSET $PAIRS => SCAN 0 COUNT $COUNT", "DBSIZE",
+	"MSET $PAIRS => SCAN 0 COUNT $COUNT", "MSET $PAIRS => SCAN 0 MATCH $PATTERN COUNT $COUNT", "MSET $PAIRS => KEYS $PATTERN", "DBSIZE",
 	"SET $KEY $VALUE", "SETNX $KEY $VALUE", "SETEX $KEY 60 $VALUE", "PSETEX $KEY 60000 $VALUE", "APPEND $KEY $VALUE",
 	"SET $KEY $VALUE => GETSET $KEY $VALUE", "SET $KEY $VALUE => GETDEL $KEY", "SET $KEY $VALUE => GETEX $KEY EX 60",
 	"MSET $PAIRS", "MSETNX $PAIRS", "MSETEX $COUNT $PAIRS EX 60",
@@ -41,7 +41,7 @@ var commandCases = []string{
 	"SET $KEY $VALUE => FCALL_RO onetrip_exec 1 $KEY 2 STALEGET 1",
 	"MULTI; SET $KEY $VALUE; DISCARD", "WATCH $KEYS; UNWATCH",
 	"PING $VALUE", "ECHO $VALUE", "SELECT 0", "HELLO", "CLIENT LIST", "COMMAND", "INFO", "CONFIG GET *", "CLUSTER SHARDS",
-	"READONLY", "READWRITE",
+	"READONLY", "READWRITE", "TIME", "ROLE", "WAIT 1 0", "MULTI; TIME; SET $KEY $VALUE; EXEC",
 }
 
 // CommandOptions configures RunCommands.
@@ -130,6 +130,8 @@ func (i commandInput) expandWord(word string) []any {
 		return []any{strings.Repeat("v", i.selectSize(32, rowformat.MaxValueBytes))}
 	case "$FLOAT": // No finite number has more than 4,933 integer digits.
 		return []any{strings.Repeat("1", i.selectSize(2, 4932)) + ".25"}
+	case "$PATTERN":
+		return []any{i.tag + "*"}
 	case "$COUNT":
 		return []any{i.selectSize(2, command.MaxWriteKeys)}
 	case "$KEYS":

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -19,27 +20,32 @@ func (s cancelableSnapshot) Scan(from, to []byte, visit func(storageKey, value [
 	s.Snapshot.Scan(from, to, func(storageKey, value []byte) bool { return s.ctx.Err() == nil && visit(storageKey, value) })
 }
 
-// interceptLongCount returns the done of a partition read. It repeats a DBSIZE that has too many rows for the loop on another goroutine.
-func (p *Partition) interceptLongCount(read submission) func(router.Reply) {
+// interceptLongScan returns the done of a partition read. It repeats a KEYS, or a DBSIZE that has too many rows for the loop, on another goroutine.
+func (p *Partition) interceptLongScan(read submission) func(router.Reply) {
+	now := p.interval
 	return func(reply router.Reply) {
-		if string(reply.Data) == command.ReplyLongCount {
-			go func() { read.done(p.countKeysInSnapshot(&read)) }()
+		if string(reply.Data) == command.ReplyLongScan {
+			go func() { read.done(p.readSnapshot(&read, now)) }()
 		} else {
 			read.done(reply)
 		}
 	}
 }
 
-// countKeysInSnapshot reads a checkpoint that is no older than the read's barrier. It checks the claims again, since the slots may have left meanwhile.
-func (p *Partition) countKeysInSnapshot(read *submission) router.Reply {
+// readSnapshot reads a checkpoint that is no older than the read's barrier. It checks the claims again, since the slots may have left meanwhile.
+func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Reply {
 	deadline := read.operation.Deadline
 	if deadline.IsZero() {
 		deadline = p.start.Add(read.arrivalTime + router.RequestTimeout)
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
-	p.backgroundReads.countMutex.Lock()
-	defer p.backgroundReads.countMutex.Unlock()
+	select {
+	case p.backgroundReads.scanSemaphore <- struct{}{}:
+		defer func() { <-p.backgroundReads.scanSemaphore }()
+	case <-ctx.Done():
+		return p.getRefusal(replica.OutcomeOverloaded)
+	}
 	var movedReply *router.Reply
 	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
 		if p.replica.CheckClaims(read.operation.Claims, true) != replica.ClaimValid {
@@ -54,7 +60,7 @@ func (p *Partition) countKeysInSnapshot(read *submission) router.Reply {
 	if movedReply != nil {
 		return *movedReply
 	}
-	reply := command.CountKeys(cancelableSnapshot{snapshot, ctx}, read.operation.Payload)
+	reply := command.ReadSnapshot(cancelableSnapshot{snapshot, ctx}, now, read.operation.Payload)
 	if ctx.Err() != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
