@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	transferMutations,
 	clientMutations,
 	clockStepMutations,
+	collectionMutations,
 	coordinatorMutations,
 	idleMutations,
 	expiryMutations,
