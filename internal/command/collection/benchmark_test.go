@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
@@ -196,5 +197,25 @@ func BenchmarkCommand(b *testing.B) {
 				b.ReportMetric(float64(store.table.GetLiveSize())/float64(size.keyCount*size.memberCount), "stored-B/member")
 			})
 		}
+	}
+}
+
+// BenchmarkRangeRemoval removes the middle half of a million members, and sweeps in steps of 100 slots.
+func BenchmarkRangeRemoval(b *testing.B) {
+	const memberCount = 1_000_000
+	var set SortedSet
+	for b.Loop() {
+		store, _ := prepareOperation(b, 0, 1, memberCount)
+		runtime.GC()
+		startTime := time.Now()
+		store.runCommand(b, &set, 0, true, func() error { return set.RemoveRange(Range{memberCount / 4, memberCount * 3 / 4}) })
+		b.ReportMetric(float64(time.Since(startTime).Microseconds()), "us/removal")
+		stepCount := 0
+		for startTime = time.Now(); set.HasGarbage(); stepCount++ {
+			store.runCommand(b, &set, 0, true, func() error { return set.SweepGarbage(100) })
+		}
+		b.ReportMetric(float64(time.Since(startTime).Microseconds())/float64(stepCount), "us/step")
+		b.ReportMetric(float64(stepCount), "steps")
+		b.ReportMetric(float64(store.writtenBytes), "written-B")
 	}
 }

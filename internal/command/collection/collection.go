@@ -48,6 +48,9 @@ func (b *base) Save(buffer []byte, unusedGeneration btree.Generation) ([]byte, e
 // be kept until RemoveAll and SweepGarbage have reduced that to 0.
 func (b *base) GetPageCount() int { return b.forest.GetPageCount() }
 
+// GetGeneration returns the generation of the stored pages, as btree.Forest.GetGeneration does.
+func (b *base) GetGeneration() btree.Generation { return b.forest.GetGeneration() }
+
 // HasGarbage reports whether SweepGarbage has pages to free.
 func (b *base) HasGarbage() bool { return b.forest.HasGarbage() }
 

@@ -185,9 +185,9 @@ func TestMissingTruncatedOrCyclicPageIsAnError(t *testing.T) {
 func TestOutdatedLeafIsAnError(t *testing.T) {
 	store, set := createSet(t, 100)
 	outdatedPages := maps.Clone(store.pages)
-	store.runCommand(set, func() error { return discardResult(set.RemoveMember(formatMember(0))) })
+	store.runCommand(set, func() error { return discardResult(set.AddMember(formatMember(100))) })
 	store.pages = outdatedPages
-	if err := store.tryCommand(set, func() error { return discardResult(set.HasMember(formatMember(0))) }); !errors.Is(err, btree.ErrCorrupt) {
+	if err := store.tryCommand(set, func() error { return discardResult(set.HasMember(formatMember(100))) }); !errors.Is(err, btree.ErrCorrupt) {
 		t.Fatalf("the error is %v; expected ErrCorrupt", err)
 	}
 }

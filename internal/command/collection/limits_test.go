@@ -3,6 +3,7 @@ package collection
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -115,6 +116,7 @@ func TestSweepOfDeletedGenerationKeepsPagesOfItsSuccessor(t *testing.T) {
 	deleted.sweepGarbage(set, 100)
 	store.verifyPages(set)
 	requireEqual(t, "GetCount", set.GetCount(), 1000)
+	requireEqual(t, "GetGeneration", set.GetGeneration(), store.listPageIDs()[0].Generation)
 }
 
 func TestRemovalsAndSweepStepsAreBounded(t *testing.T) {
@@ -169,5 +171,17 @@ func TestMillionMembersNeedAtMostThreeTimesTheRowsAndBytesOfAThousand(t *testing
 			requireAtMost(t, "writeCount", large.writeCount, 3*small.writeCount)
 			requireAtMost(t, "writtenBytes", large.writtenBytes, 3*small.writtenBytes)
 		})
+	}
+}
+
+func TestFullCollectionRefusesAnotherMember(t *testing.T) {
+	store, list := newTestStore(t), new(List)
+	store.runBatch(list, 4, func(int) error { return list.PushElement(FromLast, make([]byte, 300)) })
+	// The descriptor ends with two branch slots of 12 bytes. These counts overstate the first leaf, which is not loaded.
+	binary.LittleEndian.PutUint32(store.descriptor[len(store.descriptor)-16:], btree.MaxEntryCount-2)
+	binary.LittleEndian.PutUint32(store.descriptor[len(store.descriptor)-4:], btree.MaxEntryCount-1)
+	for _, expected := range []error{nil, ErrFull} {
+		requireEqual(t, "error", store.tryCommand(list, func() error { return list.PushElement(FromLast, nil) }), expected)
+		requireEqual(t, "GetCount", list.GetCount(), btree.MaxEntryCount)
 	}
 }

@@ -94,6 +94,9 @@ func (f *Forest) GetTree(kind Kind) *Tree { return &f.trees[kind] }
 // GetPageCount returns the number of rows that the forest has beside its descriptor, garbage included.
 func (f *Forest) GetPageCount() int { return int(f.cache.pageCount) }
 
+// GetGeneration returns the generation of the stored pages. It is meaningful after Open or Save, if GetPageCount is not 0.
+func (f *Forest) GetGeneration() Generation { return f.cache.generation }
+
 // GetError returns the first failure since Open.
 func (f *Forest) GetError() error { return f.cache.err }
 

@@ -8,9 +8,6 @@ const garbageEntryBytes = 2 + referenceBytes
 // proportional to the tree's height, because it detaches whole subtrees, which SweepGarbage frees later.
 // It first passes each entry that it removes directly to onRemove, which may be nil and may modify other trees.
 func (t *Tree) RemoveRange(start, end int, onRemove func(Entry)) {
-	if start >= end {
-		return
-	}
 	// A merge within this loop would move entries of the range into the boundary leaf, one leaf at a time.
 	for start < end && t.SeekRank(start) {
 		end -= t.removeSlotRun(end-start, onRemove)

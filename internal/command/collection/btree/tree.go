@@ -74,7 +74,7 @@ func (t *Tree) SeekRank(rank int) bool {
 		}
 	}
 	t.path = append(t.path, pathElement{p, rank})
-	return rank < p.slotCount && t.cache.err == nil
+	return rank >= 0 && rank < p.slotCount && t.cache.err == nil
 }
 
 // GetEntry returns the entry that the last seek has found.
