@@ -100,6 +100,6 @@ func serveTargetWithoutOtherNodes(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	target.AdminAddresses = nil
-	writer.Header().Set("Onetrip-Founding", target.Bootstrap)
+	writer.Header().Set("Onetrip-Founding", request.Header.Get("Onetrip-Founding"))
 	_ = json.NewEncoder(writer).Encode(target) // The restore reports a truncated response.
 }
