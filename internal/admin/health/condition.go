@@ -63,8 +63,7 @@ func (a *assessment) listConditions() {
 	a.addReplicaConditions()
 	a.addClockStep()
 	if a.isAtRisk(a.result.Margin) {
-		a.addCondition(KindNoMargin, SeverityCritical, 0, "one more site failure can stop writes",
-			"Stop or reboot no node until more sites vote. "+a.describeRebootQuorum())
+		a.addNoMargin()
 	}
 	if !a.result.IsIsolated {
 		a.addDownSites()
@@ -76,6 +75,18 @@ func (a *assessment) listConditions() {
 		a.addCondition(KindUnpolled, SeverityUnknown, 0, "no report yet of "+formatCount(count, "partition"), "The nodes of a large site are polled in turns.")
 	}
 	slices.SortStableFunc(a.result.Conditions, func(first, second Condition) int { return second.Severity.getRank() - first.Severity.getRank() })
+}
+
+// addNoMargin tells a real lack of voters from a node that has lost several of its own links, and so cannot count them.
+// A single cut link lowers the margin at every node.
+func (a *assessment) addNoMargin() {
+	if uncounted := a.findSites(SiteUnreachable); uncounted.Count() > 1 {
+		a.addCondition(KindNoMargin, SeverityCritical, uncounted, "this node cannot confirm that writes survive one more site failure",
+			"Its margin omits "+a.formatSites(uncounted)+", which run but do not answer it. Ask a node at another site.")
+		return
+	}
+	a.addCondition(KindNoMargin, SeverityCritical, 0, "one more site failure can stop writes",
+		"Stop or reboot no node until more sites vote. "+a.describeRebootQuorum())
 }
 
 // addRefusedPartitions adds one condition for each distinct cause.

@@ -125,6 +125,19 @@ func TestAssessClusterNamesEffectAndCause(t *testing.T) {
 	}
 }
 
+func TestNodeWithOneLinkReportsItsMarginAsALowerBound(t *testing.T) {
+	input := newInput(1)
+	for site := range testSites.Without(0).Without(1).All() {
+		input.cutLink(0, site)
+		input.Observations[input.Nodes[site][0]] = Observation{Round: 2, HasFailed: true}
+	}
+	input.changeReplicas(0b1, stopServing)
+	const expected = "Writes commit, but this node cannot confirm that writes survive one more site failure"
+	if c := AssessCluster(*input); c.Summary != expected || c.Margin != 0 || !slices.Equal(c.Conditions[0].Sites, input.Sites[2:]) {
+		t.Errorf("the health is:\n%sexpected %q, a margin of 0 and the sites c to g", c.FormatText(), expected)
+	}
+}
+
 func TestIsolatedNodeCallsNoSiteDown(t *testing.T) {
 	input := newInput(1)
 	input.failNodes(testSites.Without(0))
