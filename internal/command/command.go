@@ -49,6 +49,8 @@ type Operation struct {
 	Kind Kind
 	// ReturnsValues means that the reply may contain stored values. It is not coded.
 	ReturnsValues bool
+	// CopiesValues is set for a write that copies a whole stored value at each execution. It is not coded.
+	CopiesValues bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.

@@ -34,7 +34,7 @@ func (o *Operation) EstimateReplyBytes(lengths *rowformat.LengthTable) (byteCoun
 }
 
 // ChargedKeys holds the keys for whose stored value an operation in flight has paid. Checkpoints coalesce the writes
-// of a key, and its record stays cached, so further operations on it are free. The zero value is empty.
+// of a key, and its record stays cached, so further operations on it are free, unless they have CopiesValues. The zero value is empty.
 type ChargedKeys map[order.KeyHash]bool
 
 // ChargeKey adds key, and reports whether it was absent.

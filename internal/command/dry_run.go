@@ -16,6 +16,8 @@ type DryRun struct {
 	UndeclaredKeys []order.KeyHash
 	// RewrittenBytes has the length of each value of at least LongValueBytes that the store would write again.
 	RewrittenBytes map[order.KeyHash]int
+	// CopiedBytes sums those lengths over the instructions for which copiesValue holds.
+	CopiedBytes int
 	// ReplyBytes is the length of the values in the reply.
 	ReplyBytes int
 }
@@ -30,7 +32,7 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 	dryRun.UndeclaredKeys = x.findUndeclaredKeys()
 	for _, e := range x.entries.list {
 		if e.GetLength() >= rowformat.LongValueBytes || x.program.hasInvocation {
-			dryRun.RewrittenBytes = x.findRewrittenValues()
+			dryRun.RewrittenBytes, dryRun.CopiedBytes = x.findRewrittenValues()
 			break
 		}
 	}
@@ -44,20 +46,29 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 	return dryRun
 }
 
-func (x *executor) findRewrittenValues() map[order.KeyHash]int {
-	lengths := map[order.KeyHash]int{}
+func (x *executor) findRewrittenValues() (lengths map[order.KeyHash]int, copiedBytes int) {
+	lengths = map[order.KeyHash]int{}
 	for index := range x.program.instructions {
 		i := &x.program.instructions[index]
 		length := estimateStoredLength(i)
 		if hasTrait(i, registry.TraitRewritesValue) {
 			length = max(length, x.fetchEntry(i.Words[0]).GetLength())
 		}
-		if length >= rowformat.LongValueBytes {
-			hash := order.HashKey(i.Words[0])
-			lengths[hash] = max(lengths[hash], length)
+		if length < rowformat.LongValueBytes {
+			continue
+		}
+		hash := order.HashKey(i.Words[0])
+		lengths[hash] = max(lengths[hash], length)
+		if copiesValue(i) {
+			copiedBytes += length
 		}
 	}
-	return lengths
+	return lengths, min(copiedBytes, maxCopiedBytes)
+}
+
+// copiesValue reports whether each execution builds a new copy of the first key's value, which no checkpoint coalesces.
+func copiesValue(i *registry.Instruction) bool {
+	return i.Invocation != nil && hasTrait(i, registry.TraitRewritesValue)
 }
 
 // returnsValues reports whether the reply contains the values of the instruction's keys.

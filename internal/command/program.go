@@ -69,6 +69,7 @@ type encodedInstructions struct {
 	encoded       []byte
 	count         int
 	returnsValues bool
+	copiesValues  bool
 	// counters has the hash of each counter for which hasUnlistedCounter holds.
 	counters []order.KeyHash
 }
@@ -80,7 +81,8 @@ func (p *program) startTransaction() { p.isTransaction, p.hasTable = true, true 
 func (p *program) addInstruction(i *registry.Instruction) {
 	encoder := codec.NewEncoder(p.added.encoded)
 	p.serializeInstruction(encoder, i)
-	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || returnsValues(i), p.added.counters}
+	p.added.encoded, p.added.count = encoder.GetBytes(), p.added.count+1
+	p.added.returnsValues, p.added.copiesValues = p.added.returnsValues || returnsValues(i), p.added.copiesValues || copiesValue(i)
 	if hasUnlistedCounter(i) {
 		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
 	}
@@ -326,6 +328,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
+		operation.CopiesValues = p.added.copiesValues || len(p.instructions) > 0 && copiesValue(&p.instructions[0])
 	}
 	return operation
 }

@@ -20,15 +20,15 @@ type dryRunCharge struct {
 
 // chargeDryRun adds the stored bytes that a started write touches to its cost. They cross no link, so they cost less
 // than those of a payload. Checkpoints coalesce the writes of a key, so only one write in flight pays for rewriting
-// its value. The caller must pass the result to releaseCharge when the write finishes.
+// its value, but each pays for its own copies. The caller must pass the result to releaseCharge when the write finishes.
 func (a *admission) chargeDryRun(started *submission, dryRun command.DryRun) (charge dryRunCharge) {
-	touchedBytes := dryRun.ReplyBytes
+	rewrittenBytes := 0
 	for key, length := range dryRun.RewrittenBytes {
 		if a.rewrittenKeys.ChargeKey(key) {
-			charge.keys, touchedBytes = append(charge.keys, key), touchedBytes+length
+			charge.keys, rewrittenBytes = append(charge.keys, key), rewrittenBytes+length
 		}
 	}
-	charge.cost = touchedBytes / rowformat.LongValueBytes
+	charge.cost = (dryRun.ReplyBytes + max(rewrittenBytes, dryRun.CopiedBytes)) / rowformat.LongValueBytes
 	started.cost += charge.cost
 	a.inFlightCost += charge.cost
 	a.dryRunCost += charge.cost

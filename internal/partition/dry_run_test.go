@@ -17,6 +17,7 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		"ONCE t INCR absent":   0,
 		"EXPIRE big 1000":      valueCost,
 		"GETDEL big":           repeatCount * valueCost,
+		"SETRANGE big 0 x":     repeatCount * valueCost,
 		"GETEX big EX 1000":    (repeatCount + 1) * valueCost,
 		"ONCE t GETDEL absent": repeatCount * valueCost / 8,
 	} {

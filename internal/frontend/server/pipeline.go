@@ -122,6 +122,8 @@ func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, 
 	for _, key := range operation.Keys {
 		if length := lengths.GetLength(key); length > 0 && p.chargeKey(key) {
 			r.chargedKeys, storedBytes = append(r.chargedKeys, key), storedBytes+length
+		} else if operation.CopiesValues {
+			storedBytes += length
 		}
 	}
 	r.inFlightBytes += storedByteWeight * max(storedBytes-len(operation.Payload), replyBytes)

@@ -1,11 +1,13 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -145,4 +147,25 @@ func TestDeletedLongValueLosesItsRecordedSize(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestEachCopyOfALongValueIsCharged(t *testing.T) {
+	lengths := new(rowformat.LengthTable)
+	lengths.RecordRow(string(rowformat.AppendRecordKey(nil, []byte("a"), order.HashKey([]byte("a")))), rowformat.MaxValueBytes)
+	arguments := bytes.Fields([]byte("SETRANGE a 0 x"))
+	single, err := command.Compile(arguments, command.Options{})
+	testutil.RequireNoError(t, err)
+	transaction := command.NewTransaction(command.Options{})
+	testutil.RequireNoError(t, transaction.AddCommand(command.Lookup(arguments[0]), arguments))
+	queued, err := transaction.Compile(nil)
+	testutil.RequireNoError(t, err)
+	for name, operation := range map[string]command.Operation{"command": single, "transaction": queued} {
+		var p pipeline
+		for index := range 3 {
+			var r request
+			if p.chargeStoredValues(&r, &operation, lengths); r.inFlightBytes < rowformat.MaxValueBytes {
+				t.Errorf("%s %d is charged %d bytes, expected at least %d", name, index, r.inFlightBytes, rowformat.MaxValueBytes)
+			}
+		}
+	}
 }
