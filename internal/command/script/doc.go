@@ -15,6 +15,8 @@
 //     The elementary functions may differ from those of a C library in the last bits.
 //   - tostring numbers tables and functions. os.clock, gcinfo and collectgarbage report the run's Usage.
 //     Weak tables never lose entries.
+//   - The memory limit counts garbage, so s = s .. x in a loop is charged for the square of the final length.
+//     math.random does not overflow for a range of 2^31 integers or more.
 //   - cjson's settings and the state of math.random end with the run.
 //   - There is no coroutine library, string.dump fails, and redis.set_repl has no effect.
 //   - pcall cannot catch a stack overflow. A chain of operators or suffixes has fewer than 2,000 elements,
