@@ -81,6 +81,6 @@ var clientMutations = []mutation{
 		`'}') <= 0`, `'}') < 0`,
 		"command.TestPatternsWithTagsMatchRedis"},
 	{"clients: TIME reports an uncertain time", "command/unix_time.go",
-		` || width > maxReportedTimeError`, ``,
+		`width > maxReportedTimeError`, `width < 0`,
 		"command.TestTransactionWithAnUncertainTimeIsRefused"},
 }
