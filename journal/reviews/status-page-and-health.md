@@ -22,7 +22,7 @@ An isolated node, both sides of a split into three and four, a chain of links an
 
 - **Fixed.** Tokyo, with only its link to Mumbai, said that one more failure can stop writes, while the other six sites had a margin of 2.
   It now says that it cannot confirm the margin, and names the sites that it omits. The number stays 0, since it cannot see whether they have caught up.
-- The page is green while two clocks are an hour off. The health has a condition only for a step of most clocks.
+- The page is green while two clocks are an hour off. The health has a condition only for a step of most clocks. Fixed afterwards by the condition `wrong_clocks`.
 - For about 0.3 s after a restart, the node's links are listed as cut, because they are not connected yet.
 - The page lags `/health` by a few seconds, so directly after two sites were wiped it still showed a margin of 3.
 - With one cut link, the metric at the other five sites is 1 above `/health`. The documentation says so.

@@ -13,6 +13,9 @@ import (
 // criticalRefusalShare is the Input.RefusalShare from which refusals are critical.
 const criticalRefusalShare = 0.05
 
+// maxClockError exceeds what the unequal directions of a link can add to a NodeReport.ClockError.
+const maxClockError = time.Second
+
 // Kind identifies a Condition for programs.
 type Kind string
 
@@ -26,6 +29,7 @@ const (
 	KindHalted           Kind = "halted"
 	KindReplicasDiffer   Kind = "replicas_differ"
 	KindClockStep        Kind = "clock_step"
+	KindWrongClocks      Kind = "wrong_clocks"
 	KindNoMargin         Kind = "no_margin"
 	KindRefusals         Kind = "refusals"
 	KindSitesDown        Kind = "sites_down"
@@ -61,7 +65,7 @@ func (a *assessment) listConditions() {
 	a.result.Conditions = []Condition{}
 	a.addRefusedPartitions()
 	a.addReplicaConditions()
-	a.addClockStep()
+	a.addClockConditions()
 	if a.isAtRisk(a.result.Margin) {
 		a.addNoMargin()
 	}
@@ -119,14 +123,24 @@ func (a *assessment) addReplicaConditions() {
 	}
 }
 
-func (a *assessment) addClockStep() {
+func (a *assessment) addClockConditions() {
 	var step time.Duration
-	for _, node := range slices.Concat(a.Nodes...) {
-		step = cmp.Or(step, a.Observations[node].PendingClockStep)
+	var wrong knowledge.SiteSet
+	for site := range a.getAllSites().All() {
+		for _, node := range a.Nodes[site] {
+			observation := a.Observations[node]
+			step = cmp.Or(step, observation.PendingClockStep)
+			if observation.ClockError.Abs() > maxClockError {
+				wrong = wrong.With(site)
+			}
+		}
 	}
 	if step != 0 {
 		a.addCondition(KindClockStep, SeverityCritical, 0, "absolute deadlines are refused",
 			"Most wall clocks have stepped "+FormatClockStep(step)+". Repair the clocks, or run 'onetrip accept-time' if they are right.")
+	} else if wrong != 0 {
+		a.addCondition(KindWrongClocks, SeverityWarning, wrong, "a wall clock is wrong at "+a.formatSites(wrong),
+			"Repair it. Keys expire on time only while a majority of the sites have right clocks.")
 	}
 }
 

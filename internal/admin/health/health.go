@@ -42,6 +42,8 @@ type NodeReport struct {
 	Replicas map[int]Replica `json:"replicas"`
 	// PendingClockStep is how far most wall clocks have stepped ahead, or back if negative.
 	PendingClockStep time.Duration `json:"pending_clock_step,omitempty"`
+	// ClockError is how far the node's wall clock is ahead of the cluster's time, or behind it if negative.
+	ClockError time.Duration `json:"clock_error,omitempty"`
 }
 
 // Observation is the outcome of the last call to a node. The zero value is that of a node that was not called.

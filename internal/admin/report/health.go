@@ -66,7 +66,7 @@ func describeRestore(configuration *replica.Configuration) string {
 // DescribeNode returns the reports of this node's replicas.
 func (r *Reporter) DescribeNode() health.NodeReport {
 	v := r.node.GetView()
-	report := health.NodeReport{Replicas: map[int]health.Replica{}, PendingClockStep: r.clock.GetPendingStep()}
+	report := health.NodeReport{Replicas: map[int]health.Replica{}, PendingClockStep: r.clock.GetPendingStep(), ClockError: r.clock.GetWallClockError()}
 	for id := range v.Partitions {
 		report.Replicas[int(id)], _ = r.describeReplica(v, id)
 	}
