@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -182,7 +183,10 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	}
 	p.bufferReplyLocked(r, len(reply))
 	p.inFlightCount--
-	if findRefusalCode(reply) < 0 {
+	isRefused := findRefusalCode(reply) >= 0
+	// A reply at a deadline has no time left to wait for the readers of other connections.
+	isOverdue := isRefused && p.head == r && time.Since(r.arrivalTime) >= router.RequestTimeout-router.MinExecutionTime
+	if !isRefused {
 		p.answeredArrivalTime = r.arrivalTime
 		if !r.sampleStart.IsZero() {
 			p.pacer.recordLatency(time.Since(r.sampleStart))
@@ -208,7 +212,9 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	shouldWakeWriter := r.isComplete && p.head == r
 	shouldWakeReader := r.fanOut != nil || p.canSubmitLocked()
 	p.mutex.Unlock()
-	if shouldWakeWriter {
+	if shouldWakeWriter && isOverdue {
+		p.writer.ResumeUrgently()
+	} else if shouldWakeWriter {
 		p.writer.Resume()
 	}
 	if shouldWakeReader {

@@ -60,7 +60,7 @@ func (f *Fiber) Run(body func()) {
 // Wait blocks until the fiber finishes. It must not be called from a fiber.
 func (f *Fiber) Wait() { <-f.finished }
 
-// ResumeUrgently is like Resume, but the fiber's next run is that of an urgent one, unless a prioritized fiber is overdue.
+// ResumeUrgently is like Resume, but the fiber's next run is that of an urgent one, or of a prioritized one while another of those is overdue.
 func (f *Fiber) ResumeUrgently() {
 	f.isNextRunUrgent.Store(true)
 	f.Resume()

@@ -73,9 +73,11 @@ func (q *runQueue) pushFiber(f *Fiber, now time.Duration, hasYielded bool) {
 	if !hasYielded {
 		f.busyDuration, f.excessDuration = 0, max(f.excessDuration-(now-f.runEndTime), 0)
 	}
-	switch {
-	case f.isNextRunUrgent.Load() && f.isNextRunUrgent.Swap(false) && q.prioritized.getDelay(now) < maxPrioritizedDelay:
+	switch isUrgent := f.isNextRunUrgent.Load() && f.isNextRunUrgent.Swap(false); {
+	case isUrgent && q.prioritized.getDelay(now) < maxPrioritizedDelay:
 		q.urgent.pushBack(f)
+	case isUrgent && f.isOrdinary():
+		q.prioritized.pushBack(f)
 	case f.isBacklogged && hasYielded:
 		q.backlogged.pushBack(f)
 	case f.isOrdinary():

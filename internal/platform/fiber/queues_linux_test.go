@@ -63,3 +63,19 @@ func TestBackloggedFibersShareHalfOfTheRunTime(t *testing.T) {
 		t.Errorf("the ordinary and backlogged fibers ran as %s; expected %s", actual, expected)
 	}
 }
+
+func TestUrgentlyResumedFiberWaitsOnlyForOverduePrioritizedOnes(t *testing.T) {
+	var queue runQueue
+	prioritized, resumed := NewPrioritized(), New()
+	queue.pushFiber(prioritized, 0, false)
+	for range 100 {
+		queue.pushFiber(New(), 1, false)
+	}
+	resumed.isNextRunUrgent.Store(true)
+	if queue.pushFiber(resumed, time.Second, false); queue.popFiber() != prioritized {
+		t.Fatal("the overdue prioritized fiber does not run first")
+	}
+	if queue.recordRun(queue.popFiber(), maxPrioritizedDelay); queue.popFiber() != resumed {
+		t.Errorf("the urgently resumed fiber waits for over %v of ordinary fibers", maxPrioritizedDelay)
+	}
+}

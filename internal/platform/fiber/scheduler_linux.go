@@ -10,6 +10,9 @@ import (
 const (
 	// workPerWorker is the expected work for each running worker at which another one is woken. It is about 30 times the cost of that.
 	workPerWorker = 2 * PollInterval
+	// maxStallDuration is the longest time between polls that counts toward the age of input. A longer one is a pause of
+	// the process, after which even the newest input would count as expired.
+	maxStallDuration = 1250 * time.Millisecond
 )
 
 // scheduler runs fibers on worker goroutines, normally one. A worker without a runnable fiber polls,
@@ -31,6 +34,8 @@ type scheduler struct {
 	isSleeping bool          // the polling worker waits, and has not been interrupted
 	wakeTime   time.Duration // of the sleeping worker
 	pollTime   time.Duration
+	// pollStartTime is when the latest finished poll started. Input that it did not report has arrived later.
+	pollStartTime time.Duration
 	// sleepSinceInput is the time spent in polls since the last one that found a ready socket. While input is
 	// frequent, sockets cause no wake-up.
 	sleepSinceInput time.Duration
@@ -211,9 +216,11 @@ func (s *scheduler) pollLocked() {
 	for _, event := range events {
 		s.resumeLocked(s.eventFibers[event.Fd])
 	}
+	arrivalTime := estimateArrivalTime(s.pollStartTime, s.pollTime)
+	s.pollStartTime = now
 	for _, event := range socketEvents {
 		if socket := s.sockets[event.Fd]; socket != nil {
-			socket.handleEventsLocked(event.Events)
+			socket.handleEventsLocked(event.Events, arrivalTime)
 		}
 	}
 	for _, timers := range [...]*timerHeap{&s.coalescedTimers, &s.exactTimers} {
@@ -221,4 +228,12 @@ func (s *scheduler) pollLocked() {
 			s.resumeLocked((*timers)[0])
 		}
 	}
+}
+
+// estimateArrivalTime returns the earliest arrival of the input that a poll has found at pollTime.
+func estimateArrivalTime(previousPollStartTime, pollTime time.Duration) time.Duration {
+	if pollTime-previousPollStartTime > maxStallDuration {
+		return pollTime
+	}
+	return previousPollStartTime
 }

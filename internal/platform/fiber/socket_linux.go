@@ -37,7 +37,7 @@ type polledSocket struct {
 	input, output direction
 	// hasShortReads is set by shortReadEvents. Until then, a read that does not fill its buffer has emptied the socket.
 	hasShortReads atomic.Bool
-	// inputEventTime is the scheduler's time of the first input event since the last recvfrom, or 0.
+	// inputEventTime is the scheduler's arrival time of the first input event since the last recvfrom, or 0.
 	inputEventTime atomic.Int64
 	// isInputUnwatched is set when interest in the input is dropped.
 	isInputUnwatched atomic.Bool
@@ -275,7 +275,7 @@ func (s *polledSocket) registerWaiter(f *Fiber, d *direction, deadline time.Time
 	return s.setInterestLocked(s.interest | d.event)
 }
 
-func (s *polledSocket) handleEventsLocked(events uint32) {
+func (s *polledSocket) handleEventsLocked(events uint32, arrivalTime time.Duration) {
 	if events&shortReadEvents != 0 {
 		s.hasShortReads.Store(true)
 	}
@@ -285,7 +285,7 @@ func (s *polledSocket) handleEventsLocked(events uint32) {
 			continue
 		}
 		if d == &s.input {
-			s.inputEventTime.CompareAndSwap(0, int64(s.scheduler.pollTime))
+			s.inputEventTime.CompareAndSwap(0, max(int64(arrivalTime), 1))
 		}
 		if d.waiter == nil && d.lastWaiter != nil && d.lastWaiter.isSuspended {
 			interest &^= d.event
