@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
-	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 )
@@ -82,8 +81,4 @@ func (s reportSource) FetchTrace(ctx context.Context, name string, id placement.
 
 func (s reportSource) TryReplicas(id placement.PartitionID, attempt func(config.NodeID) (admin.PartitionStatus, error)) (admin.PartitionStatus, error) {
 	return rpc.TryReplicas(s.calls, id, attempt)
-}
-
-func (n *node) getStatistics() server.Statistics {
-	return server.Statistics{KeyCount: n.router.CountKeys(), OperationCount: n.metrics.CountOperations()}
 }

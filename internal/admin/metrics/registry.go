@@ -28,13 +28,3 @@ func NewRegistry() *Registry {
 		}),
 	}
 }
-
-// CountOperations returns the number of operations that the replicas of the node have answered.
-func (r *Registry) CountOperations() uint64 {
-	counts := r.Partitions.Totals.GetCounts()
-	total := counts.StaleReads
-	for class := range counts.Milliseconds {
-		total += counts.Milliseconds[class].GetCount()
-	}
-	return total
-}

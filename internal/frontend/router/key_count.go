@@ -17,20 +17,23 @@ func serializeKeyCount(c *codec.Coder, count *partitionKeyCount) {
 }
 
 // CountKeys returns the sum of the last key counts of this site's replicas. It never blocks, so a link that it opens
-// on demand contributes only to later calls.
-func (r *Router) CountKeys() int64 {
+// on demand contributes only to later calls. isKnown is false unless each replica has reported, and is not known to have stopped serving.
+func (r *Router) CountKeys() (keyCount int64, isKnown bool) {
 	defer r.unlockCore()
 	return r.lockCore().countKeys()
 }
 
-func (c *core) countKeys() (keyCount int64) {
+func (c *core) countKeys() (keyCount int64, isKnown bool) {
+	isKnown = true
 	for index, ownSite := range c.ownSiteRoutes {
 		if partition := placement.PartitionID(index); c.placement.HasPartition(partition) {
 			c.useLink(ownSite.link)
-			keyCount += c.keyCounts[partition]
+			count, hasCount := c.keyCounts[partition]
+			keyCount += count
+			isKnown = isKnown && hasCount && (ownSite.isServing(partition) || c.isOpening(ownSite.link))
 		}
 	}
-	return keyCount
+	return keyCount, isKnown
 }
 
 // updateKeyCounts reads the counts of the local replicas, and attaches them to the next message of each link inside the site.

@@ -12,8 +12,8 @@ func TestKeyCountCoversEachPartitionOfTheSite(t *testing.T) {
 			t.Helper()
 			s.nodes[0].core.countKeys()
 			s.runFor(time.Second)
-			if count := s.nodes[0].core.countKeys(); count != expected {
-				t.Fatalf("%s, isOnDemand %v: the key count is %d, expected %d", condition, isOnDemand, count, expected)
+			if count, isKnown := s.nodes[0].core.countKeys(); !isKnown || count != expected {
+				t.Fatalf("%s, isOnDemand %v: the key count is %d with isKnown %v, expected %d", condition, isOnDemand, count, isKnown, expected)
 			}
 		}
 		s.nodes[0].keyCount, s.nodes[1].keyCount, s.nodes[3].keyCount = 1, 20, 4000
@@ -21,7 +21,16 @@ func TestKeyCountCoversEachPartitionOfTheSite(t *testing.T) {
 		s.nodes[1].keyCount = 300
 		requireKeyCount("after a change", 301)
 		s.nodes[1].keyCount, s.nodes[1].isServing = 0, false
-		requireKeyCount("while an empty replica catches up", 301)
+		for _, condition := range []string{"while an empty replica catches up", "after a restart"} {
+			s.runFor(time.Second)
+			if count, isKnown := s.nodes[0].core.countKeys(); isKnown {
+				t.Fatalf("%s, isOnDemand %v: the key count is %d, expected none", condition, isOnDemand, count)
+			}
+			s.killNode(s.nodes[0])
+			s.startNode(s.nodes[0])
+		}
+		s.nodes[1].keyCount, s.nodes[1].isServing = 400, true
+		requireKeyCount("after the catch-up", 401)
 	}
 }
 
@@ -33,8 +42,8 @@ func TestKeyCountArrivesOnABusyLink(t *testing.T) {
 		for end := s.now + 3*tickInterval; s.now < end; s.runFor(tickInterval / 10) {
 			s.submitWrite(1)
 		}
-		if count := s.nodes[1].core.countKeys(); count != expected {
-			t.Fatalf("the key count is %d, expected %d", count, expected)
+		if count, isKnown := s.nodes[1].core.countKeys(); !isKnown || count != expected {
+			t.Fatalf("the key count is %d with isKnown %v, expected %d", count, isKnown, expected)
 		}
 	}
 }

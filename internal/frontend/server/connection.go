@@ -73,6 +73,8 @@ type connection struct {
 	handlesExecErrors bool
 	// hasMisrouted is set once checkRouting has refused a command.
 	hasMisrouted bool
+	// unpublishedCommandCount is the part of this connection's commands that Server.commandCount lacks.
+	unpublishedCommandCount uint64
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
@@ -114,6 +116,7 @@ func (c *connection) startFibers(onClose func()) {
 			reader.RestartAtResume()
 			return
 		}
+		c.publishCommandCount()
 		c.closeAfterReplies()
 		onClose()
 	})
@@ -127,6 +130,7 @@ func (c *connection) readRequests() (isFinished bool) {
 		case err == nil && c.endStepwiseExec(arguments):
 		case err == nil:
 			c.dispatchCommand(arguments)
+			c.unpublishedCommandCount++
 		case errors.Is(err, fiber.ErrNoInput):
 			return false
 		case errors.As(err, new(resp.LimitError)):

@@ -17,14 +17,6 @@ import (
 
 var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
 
-// Statistics are the figures of INFO that the rest of the node supplies.
-type Statistics struct {
-	// KeyCount is a recent number of keys in the cluster.
-	KeyCount int64
-	// OperationCount is the number of reads and writes that this node's replicas have answered.
-	OperationCount uint64
-}
-
 func readHeapBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(samples)
@@ -37,17 +29,24 @@ func (s *Server) countAcceptedConnections() uint64 {
 	return s.lastSession
 }
 
+// publishCommandCount precedes each read of the socket, so that a pipeline costs one write to the shared counter.
+func (c *connection) publishCommandCount() {
+	if c.unpublishedCommandCount > 0 {
+		c.server.commandCount.Add(c.unpublishedCommandCount)
+		c.unpublishedCommandCount = 0
+	}
+}
+
 func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 	options := &c.server.options
 	node, build := options.Cluster.Nodes[options.Self], version.Current
-	var statistics Statistics
-	if options.GetStatistics != nil {
-		statistics = options.GetStatistics()
+	keyspace := "" // Redis omits an empty database. Nothing counts the keys with a deadline, so expires and avg_ttl are absent.
+	if options.CountKeys != nil {
+		if keyCount, isKnown := options.CountKeys(); isKnown && keyCount > 0 {
+			keyspace = fmt.Sprintf("db0:keys=%d\n", keyCount)
+		}
 	}
-	keyspace := "" // Redis omits an empty database. Parsers of the line require all three fields.
-	if statistics.KeyCount > 0 {
-		keyspace = fmt.Sprintf("db0:keys=%d,expires=0,avg_ttl=0\n", statistics.KeyCount)
-	}
+	c.publishCommandCount()
 	sections := []struct{ name, body string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
 			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
@@ -57,7 +56,7 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\nblocked_clients:0\n", c.server.GetConnectionCount(), options.MaxConnectionCount)},
 		{"Memory", fmt.Sprintf("used_memory:%d\nmaxmemory:0\nmaxmemory_policy:noeviction\n", readHeapBytes())},
 		{"Persistence", "loading:0\n"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\n", c.server.countAcceptedConnections(), statistics.OperationCount)},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\n", c.server.countAcceptedConnections(), c.server.commandCount.Load())},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Keyspace", keyspace},

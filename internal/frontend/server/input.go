@@ -62,6 +62,7 @@ func (c *connection) beginInputWait() time.Time {
 
 // readSocket may return fiber.ErrNoInput if deadline is zero, which it is only between two requests.
 func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, err error) {
+	c.publishCommandCount()
 	if !deadline.IsZero() {
 		size, err = c.socket.Read(c.pipeline.reader, buffer, deadline)
 	} else if size, err = c.socket.TryRead(c.pipeline.reader, buffer); size == 0 {

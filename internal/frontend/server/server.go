@@ -59,8 +59,8 @@ type Options struct {
 	ProbeSite func() (isPending bool)
 	// CountUnavailableSlots, unless nil, returns the number of slots whose commands would be refused. It never blocks.
 	CountUnavailableSlots func() int
-	// GetStatistics, unless nil, returns figures for INFO. It never blocks.
-	GetStatistics func() Statistics
+	// CountKeys, unless nil, returns a recent number of keys in the cluster. It never blocks.
+	CountKeys func() (keyCount int64, isKnown bool)
 	// StoredLengths describes the values of this node's replicas. It may be nil.
 	StoredLengths *rowformat.LengthTable
 	// Logger defaults to slog.Default().
@@ -93,6 +93,8 @@ type Options struct {
 type Server struct {
 	// Refusals counts the replies that were sent with an availability error.
 	Refusals RefusalCounts
+	// commandCount counts the commands that the connections have dispatched.
+	commandCount atomic.Uint64
 
 	options           Options
 	compileOptions    command.Options
