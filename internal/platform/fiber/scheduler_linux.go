@@ -230,9 +230,9 @@ func (s *scheduler) pollLocked() {
 	}
 }
 
-// estimateArrivalTime returns the earliest arrival of the input that a poll has found at pollTime.
+// estimateArrivalTime dates the input that a poll has found at pollTime. After a stall, it assumes the earliest arrival.
 func estimateArrivalTime(previousPollStartTime, pollTime time.Duration) time.Duration {
-	if pollTime-previousPollStartTime > maxStallDuration {
+	if gap := pollTime - previousPollStartTime; gap < 2*watchdogInterval || gap > maxStallDuration {
 		return pollTime
 	}
 	return previousPollStartTime

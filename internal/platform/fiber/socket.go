@@ -21,7 +21,7 @@ type Socket interface {
 	TryRead(f *Fiber, buffer []byte) (int, error)
 	// SetReadWaitCallback makes each Read call callback, on its fiber, before it waits for input.
 	SetReadWaitCallback(callback func())
-	// GetBacklogStart returns the earliest time at which input can have arrived after the kernel last had none, as of the latest Read.
+	// GetBacklogStart returns when input began to arrive after the kernel last had none, as of the latest Read.
 	// Only the reading fiber may call it.
 	GetBacklogStart() time.Time
 	// Write writes all of buffer, or returns an error. A socket with a descriptor on Linux waits for time.Until(deadline)
