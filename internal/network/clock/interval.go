@@ -31,6 +31,8 @@ type intervalClock struct {
 	startBound time.Duration
 	// holdover is as of updateTime.
 	holdover holdover
+	// ownHoldover is like holdover, but takes nothing from a peer, whose freeze would lower this node's upper end.
+	ownHoldover holdover
 
 	// current is as of updateTime. Its low end is valid if hasEarliest, and its high end if hasLatest.
 	current                bounds
@@ -89,6 +91,7 @@ func (c *intervalClock) readInterval(now reading) order.Interval {
 func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	offset := now.getWallOffset()
 	c.holdover = c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
+	c.ownHoldover = c.ownHoldover.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
 	c.ownSamples.addSample(wallSample{
 		echoedTime: now.monotonic, notBefore: now.monotonic, receiveTime: now.monotonic, sourceOffset: offset,
 		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),
@@ -112,6 +115,7 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 		c.hasLatest, c.isAgreed = false, false
 	case c.isAgreed:
 		c.holdover.mergeAgreement(next)
+		c.ownHoldover.mergeAgreement(next)
 		next, c.hasLatest, c.startBound = next.narrowTo(corrected), true, 0
 	default:
 		c.holdover.isKnown = c.holdover.isKnown && c.holdover.bounds.getGapTo(next) == 0
@@ -136,8 +140,8 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 // narrowToHoldover keeps slow samples from raising the high end of closed (rule T2). A freeze leaves the holdover too
 // low, so it applies only while the newest samples confirm the result.
 func (c *intervalClock) narrowToHoldover(closed bounds, sites []wallHistory, now time.Duration) bounds {
-	narrowed := closed.narrowTo(bounds{closed.low, c.holdover.bounds.high})
-	if !c.holdover.isKnown || c.findConfirmedTime(sites, narrowed.high, now) == 0 {
+	narrowed := closed.narrowTo(bounds{closed.low, c.ownHoldover.bounds.high})
+	if !c.ownHoldover.isKnown || c.findConfirmedTime(sites, narrowed.high, now) == 0 {
 		return closed
 	}
 	return narrowed
