@@ -22,6 +22,7 @@ func TestUnknownWriteDoesNotOverwriteLaterWrite(t *testing.T) {
 	nodes := cluster.GetFile().Nodes
 	client := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress, PoolSize: writerCount, MaxRetries: -1})
 	resumed := newPlainClient(t, &redis.Options{Addr: nodes[1].ClientAddress})
+	checkedCount := 0
 	for roundIndex := range roundCount {
 		var writers sync.WaitGroup
 		var isPaused atomic.Bool
@@ -44,10 +45,14 @@ func TestUnknownWriteDoesNotOverwriteLaterWrite(t *testing.T) {
 		isPaused.Store(true)
 		writers.Wait()
 		close(overwrittenKeys)
+		checkedCount += len(overwrittenKeys)
 		cluster.ApplyFault("resume", nodes[1].Site+"/1")
 		time.Sleep(time.Second)
 		for key := range overwrittenKeys {
 			testutil.RequireNoError(t, checkValue(t, resumed, key, "second"))
 		}
+	}
+	if checkedCount == 0 {
+		t.Error("no acknowledged write followed an -UNKNOWN; expected at least 1")
 	}
 }
