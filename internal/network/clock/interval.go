@@ -90,8 +90,9 @@ func (c *intervalClock) readInterval(now reading) order.Interval {
 // updateInterval samples the own wall clock, and combines it with sites, which has one history of each other site.
 func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	offset := now.getWallOffset()
-	c.holdover = c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
-	c.ownHoldover = c.ownHoldover.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
+	for _, h := range [...]*holdover{&c.holdover, &c.ownHoldover} {
+		*h = h.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
+	}
 	c.ownSamples.addSample(wallSample{
 		echoedTime: now.monotonic, notBefore: now.monotonic, receiveTime: now.monotonic, sourceOffset: offset,
 		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),
