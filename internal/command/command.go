@@ -95,6 +95,8 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 type Options struct {
 	// TokenRetention is how long a token's record is kept.
 	TokenRetention time.Duration
+	// Scripts has the sources for EVALSHA. It may be nil.
+	Scripts *ScriptCache
 }
 
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.

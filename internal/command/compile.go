@@ -39,15 +39,13 @@ func CompileWithSpec(spec *registry.Spec, arguments [][]byte, options Options) (
 	case registry.ClassWrite:
 		return compileWrite(spec, arguments, options)
 	case registry.ClassRead:
-		return compileRead(spec, arguments, KindRead)
+		return compileRead(spec, arguments, KindRead, options)
 	case registry.ClassStaleRead:
-		return compileRead(spec, arguments, KindStaleRead)
+		return compileRead(spec, arguments, KindStaleRead, options)
 	case registry.ClassPartitionRead:
-		return compileRead(spec, arguments, KindPartitionRead)
+		return compileRead(spec, arguments, KindPartitionRead, options)
 	case registry.ClassQueuedOnly:
 		return Operation{}, fmt.Errorf("ERR %s without MULTI", strings.ToUpper(spec.Name))
-	case registry.ClassUnsupported:
-		return Operation{}, errNoScripts
 	default:
 		return Operation{}, fmt.Errorf("ERR '%s' is not a data command", spec.Name)
 	}
@@ -83,8 +81,8 @@ func parseCommand(spec *registry.Spec, arguments [][]byte) (registry.Instruction
 	return parsed, nil
 }
 
-func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind) (Operation, error) {
-	parsed, err := parseCommand(spec, arguments)
+func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Options) (Operation, error) {
+	parsed, err := parseClientCommand(spec, arguments, options)
 	if err != nil {
 		return Operation{}, err
 	}
@@ -94,6 +92,9 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind) (Operation,
 	compiled := program{instructions: []registry.Instruction{parsed}}
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
+	}
+	if len(parsed.Words) == 0 {
+		return compiled.buildKeylessOperation(kind), nil
 	}
 	slot, keys := slotmap.GetSlot(parsed.Words[0]), hashDistinctKeys(parsed.Words)
 	isSingleSlot := areInSlot(parsed.Words[1:], slot)
@@ -124,13 +125,15 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 			return Operation{}, err
 		}
 	}
-	parsed, err := parseCommand(spec, arguments)
+	parsed, err := parseClientCommand(spec, arguments, options)
 	if err != nil {
 		return Operation{}, err
 	}
 	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
 	if len(parsed.Words) > 0 {
 		firstKey = parsed.Words[0]
+	} else if !hasToken {
+		return compiled.buildKeylessOperation(KindWrite), nil
 	}
 	slot := slotmap.GetSlot(firstKey)
 	if hasToken {

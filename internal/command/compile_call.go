@@ -26,11 +26,6 @@ var callFamily = registry.Family{
 		// Like msetex, these declare their first key instead of "movablekeys".
 		{Name: "fcall", Class: registry.ClassCall, Arity: -3, Flags: strings.Fields("noscript stale"), KeyRange: callKeys, FindKeys: findCallKeys},
 		{Name: "fcall_ro", Class: registry.ClassCall, Arity: -3, Flags: strings.Fields("readonly noscript stale"), KeyRange: callKeys, FindKeys: findCallKeys},
-		{Name: "eval", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
-		{Name: "eval_ro", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
-		{Name: "evalsha", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
-		{Name: "evalsha_ro", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
-		{Name: "script", Class: registry.ClassUnsupported, Arity: -2, Flags: strings.Fields("noscript")},
 	},
 }
 

@@ -80,8 +80,7 @@ func TestRefusedCommands(t *testing.T) {
 		ONCE t DEL a b => -CROSSSLOT Keys in request don't hash to the same slot
 		MGET a b => *2 nil nil
 		INCREX a BYFLOAT 1.5 => -ERR Onetrip does not support the BYFLOAT option
-		SET a 1 IFDEQ 0 => -ERR Onetrip does not support the IFDEQ option
-		EVAL script 0 => -ERR Onetrip does not run Lua scripts; use MULTI with CHECK, TOKEN and ONEXPIRE, as in the recipes of docs/booking.md`)
+		SET a 1 IFDEQ 0 => -ERR Onetrip does not support the IFDEQ option`)
 }
 
 func TestErrorsQuoteLineBreaks(t *testing.T) {

@@ -87,10 +87,13 @@ func CheckQueued(arguments [][]byte) error {
 	}
 	t := NewTransaction(Options{})
 	defer t.returnToPool()
-	return t.AddCommand(spec, arguments)
+	if err = t.AddCommand(spec, arguments); errors.Is(err, errNoScript) { // t has no ScriptCache.
+		return nil
+	}
+	return err
 }
 
-// Compile compiles EXEC, after which t must not be used. A transaction without keys and token is a KindStaleRead;
+// Compile compiles EXEC, after which t must not be used. A transaction without keys, token and script is a KindStaleRead;
 // any other is a KindWrite, even if it only reads.
 func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	defer t.returnToPool()
@@ -111,6 +114,9 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	for firstKey := range compiled.iterateKeys() {
 		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
 	}
+	if slices.ContainsFunc(t.specs, isScriptCommand) {
+		return compiled.buildKeylessOperation(KindWrite), nil
+	}
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
 }
 
@@ -119,8 +125,6 @@ func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Op
 	switch {
 	case spec.Name == "once":
 		return errors.New("ERR ONCE is not allowed inside MULTI; queue TOKEN instead")
-	case spec.Class == registry.ClassUnsupported:
-		return errNoScripts
 	case !spec.IsQueueable():
 		return fmt.Errorf("ERR %s is not allowed inside MULTI", strings.ToUpper(spec.Name))
 	case spec.ParseToken != nil:
@@ -132,7 +136,7 @@ func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Op
 			return err
 		}
 	}
-	parsed, err := parseCommand(spec, arguments)
+	parsed, err := parseClientCommand(spec, arguments, options)
 	if err != nil && registry.IsRefusal(err) {
 		return err
 	} else if err != nil {

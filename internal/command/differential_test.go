@@ -157,7 +157,7 @@ func TestTableMatchesRedis(t *testing.T) {
 	redis := startRedis(t)
 	for _, spec := range command.ListSpecs() {
 		reply := formatReply(redis.runLine("COMMAND INFO " + spec.Name))
-		if reply == "*1 nil" || spec.Class == registry.ClassUnsupported || spec.Class == registry.ClassCall {
+		if reply == "*1 nil" || spec.Traits&registry.TraitScript != 0 || spec.Class == registry.ClassCall {
 			continue
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")

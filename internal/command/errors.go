@@ -1,16 +1,11 @@
 package command
 
 import (
-	"errors"
-
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var (
-	errNoScripts = errors.New("ERR Onetrip does not run Lua scripts; " +
-		"use MULTI with CHECK, TOKEN and ONEXPIRE, as in the recipes of docs/booking.md")
-
 	errTokenTooLarge = registry.NewLimitError("token", rowformat.MaxKeyBytes, "bytes (4 KiB)")
 	errRequestSize   = registry.NewLimitError("request", MaxRequestBytes, "bytes (4 MiB)")
 	errReplySize     = registry.NewLimitError("reply", registry.MaxReplyBytes, "bytes (4 MiB)")

@@ -50,6 +50,7 @@ type executor struct {
 	caller *registry.Instruction
 	// copiedBytes counts toward maxCopiedBytes.
 	copiedBytes int
+	scripts     scriptTotals
 	// failure is the error of the first row that could not be decoded.
 	failure error
 
@@ -264,7 +265,7 @@ func (x *executor) runInstructions() bool {
 	if x.program.isTransaction {
 		x.reply.WriteArrayHeader(len(x.program.instructions))
 	}
-	x.copiedBytes = 0
+	x.copiedBytes, x.scripts = 0, scriptTotals{}
 	hasCheck, failedIndex := false, -1
 	for index := range x.program.instructions {
 		instruction := &x.program.instructions[index]
@@ -278,6 +279,8 @@ func (x *executor) runInstructions() bool {
 	switch {
 	case x.isRefusedForUnknownTime():
 		return false
+	case x.scripts.abortError != nil:
+		err = x.scripts.abortError
 	case x.copiedBytes > maxCopiedBytes:
 		err = errCopiedSize
 	case x.reply.IsOversized():

@@ -29,7 +29,7 @@ var (
 // parseInvocation is the registry.Parser of every command with a Spec.Run.
 func parseInvocation(spec *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
 	keys, err := appendKeys(nil, spec, arguments)
-	if err == nil && len(keys) == 0 {
+	if err == nil && len(keys) == 0 && !isScriptCommand(spec) {
 		err = fmt.Errorf("ERR '%s' needs at least one key", spec.Name)
 	}
 	return registry.Instruction{Opcode: registry.OpcodeInvoke, Words: keys, Invocation: &registry.Invocation{Spec: spec, Arguments: arguments}}, err
@@ -142,7 +142,7 @@ func (x *executor) checkCallable(spec *registry.Spec) error {
 
 // loadCalledKeys removes those of keys that have expired, as loadKeys does for the program's own.
 func (x *executor) loadCalledKeys(keys [][]byte) (err error) {
-	if !areInSlot(keys, slotmap.GetSlot(x.caller.Words[0])) {
+	if len(keys) > 0 && !areInSlot(keys, slotmap.GetSlot(x.caller.Words[0])) {
 		return errCallOtherSlot
 	}
 	if x.isReading && x.declared == nil { // The barrier of a read covers only these.

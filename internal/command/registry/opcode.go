@@ -73,6 +73,8 @@ const (
 	TraitInternal
 	// TraitStandalone marks an instruction that no transaction contains. It has neither Run nor RunKey, and the executor starts it.
 	TraitStandalone
+	// TraitScript marks EVAL and its variants, which may have no keys.
+	TraitScript
 )
 
 // Definition describes an Opcode.

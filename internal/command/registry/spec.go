@@ -26,8 +26,6 @@ const (
 	ClassPartitionRead
 	// ClassQueuedOnly commands are valid only inside MULTI; Compile returns an error for them.
 	ClassQueuedOnly
-	// ClassUnsupported commands get an error from Compile that names the alternative.
-	ClassUnsupported
 	// ClassCall commands contain other commands, and are compiled by CompileCall.
 	ClassCall
 )

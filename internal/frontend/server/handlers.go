@@ -36,6 +36,7 @@ var connectionHandlers = map[string]handler{
 	"readwrite": (*connection).handleNoOperation,
 	"reset":     (*connection).handleReset,
 	"role":      (*connection).handleRole,
+	"script":    newSubcommandHandler("script", scriptSubcommands),
 	"select":    (*connection).handleSelect,
 	"time":      (*connection).handleTime,
 	"wait":      (*connection).handleWait,

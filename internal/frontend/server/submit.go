@@ -16,7 +16,7 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 		return err
 	}
 	isReplicated := spec.Class == registry.ClassRead || spec.Class == registry.ClassWrite
-	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
+	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
 		return nil
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -17,7 +16,7 @@ import (
 func TestEveryCommandHasACase(t *testing.T) {
 	words := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(commandCases, " "), ";", "")) + " auth quit reset")
 	for _, spec := range command.ListSpecs() {
-		if spec.Class != registry.ClassUnsupported && !slices.Contains(words, spec.Name) {
+		if !slices.Contains(words, spec.Name) {
 			t.Errorf("commandCases lacks %s", spec.Name)
 		}
 	}

@@ -1,0 +1,179 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/command/script"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+// The limits on all scripts of one program together. Results depend on them, so they are part of the log's format.
+const (
+	maxScriptSteps        = 1_000_000
+	maxScriptMemoryBytes  = 16 << 20
+	maxScriptWrittenBytes = 4 << 20
+	maxScriptCallDepth    = 200
+)
+
+var (
+	errScriptSteps       = registry.NewLimitError("script", maxScriptSteps, "steps")
+	errScriptMemory      = registry.NewLimitError("script", maxScriptMemoryBytes, "bytes (16 MiB) of allocations")
+	errScriptWrittenSize = registry.NewLimitError("script", maxScriptWrittenBytes, "bytes (4 MiB) in the arguments of writes")
+	errScriptToken       = errors.New("ERR TOKEN is not allowed in a script; use ONCE, or queue TOKEN in a transaction with the script")
+	errScriptCommand     = errors.New("ERR Unknown Redis command called from script")
+	errScriptArity       = errors.New("ERR Wrong number of args calling Redis command from script")
+
+	oversizedCallReply = registry.EncodeError(errReplySize)
+)
+
+// executedScripts only saves the executor a compilation. No result depends on its content.
+var executedScripts ScriptCache
+
+// scriptTotals is the state of all scripts of one program.
+type scriptTotals struct {
+	usage        script.Usage
+	writtenBytes int
+	// abortError, unless nil, is the reply of the program, which then has no effect.
+	abortError error
+}
+
+// scriptHost implements script.Host for one run at a time.
+type scriptHost struct {
+	runner     *script.Runner
+	executor   *executor
+	sortedKeys [][]byte
+	isReadOnly bool
+	callCount  int
+}
+
+var scriptHostPool = sync.Pool{New: func() any { return &scriptHost{runner: script.NewRunner()} }}
+
+func runEval(tx registry.Transaction, arguments [][]byte) error {
+	x := tx.(*executor)
+	if x.scripts.abortError != nil {
+		return x.scripts.abortError
+	}
+	compiled, err := executedScripts.LoadScript(arguments[1])
+	if err != nil {
+		return err
+	}
+	keys, scriptArguments, err := splitCallKeys(arguments)
+	if err != nil {
+		return err
+	}
+	reply, err := x.runScript(compiled, keys, scriptArguments)
+	switch {
+	case err == nil:
+		x.reply.BulkBytes += len(reply)
+		x.reply.WriteEncoded(reply)
+	case errors.Is(err, script.ErrStepLimit):
+		err = errScriptSteps
+	case errors.Is(err, script.ErrMemoryLimit):
+		err = errScriptMemory
+	case errors.Is(err, script.ErrDepthLimit):
+		err = fmt.Errorf("ERR %w", err)
+	case errors.Is(err, script.ErrInternal): // A token may record the reply, and the text of a panic depends on the binary.
+		err = fmt.Errorf("ERR %w", script.ErrInternal)
+	}
+	x.scripts.abortError = err
+	return err
+}
+
+func (x *executor) runScript(compiled *script.Script, keys, arguments [][]byte) (reply []byte, err error) {
+	h := scriptHostPool.Get().(*scriptHost)
+	h.executor, h.callCount = x, 0
+	h.isReadOnly = compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
+	h.sortedKeys = append(h.sortedKeys[:0], keys...)
+	slices.SortFunc(h.sortedKeys, bytes.Compare)
+
+	total := &x.scripts.usage
+	seed := uint64(x.position.Timestamp)
+	if x.isReading {
+		seed = uint64(x.now.earliest)
+	}
+	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
+		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),
+		Limits: script.Limits{Steps: maxScriptSteps - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
+	})
+	usage := h.runner.GetUsage()
+	total.Steps += usage.Steps
+	total.MemoryBytes += usage.MemoryBytes
+
+	h.executor = nil
+	clear(h.sortedKeys)
+	scriptHostPool.Put(h)
+	return reply, err
+}
+
+// CallCommand implements script.Host.
+func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
+	x, spec := h.executor, Lookup(arguments[0])
+	h.callCount++
+	switch {
+	case spec == nil:
+		return registry.EncodeError(errScriptCommand), nil
+	case !registry.MatchArity(spec.Arity, len(arguments)):
+		return registry.EncodeError(errScriptArity), nil
+	case spec.Name == "token":
+		return nil, errScriptToken
+	case spec.Name == "check":
+		return h.runCheck(spec, arguments)
+	case !spec.IsQueueable() || isScriptCommand(spec):
+		return registry.EncodeError(errNotCallable), nil
+	case spec.IsWrite() && h.isReadOnly:
+		return registry.EncodeError(errWriteFromRead), nil
+	case spec.IsWrite():
+		if x.scripts.writtenBytes += countBytes(arguments); x.scripts.writtenBytes > maxScriptWrittenBytes {
+			return nil, errScriptWrittenSize
+		}
+	}
+	if err := h.checkDeclaredKeys(spec, arguments); err != nil {
+		return nil, err
+	}
+	switch reply = x.Call(arguments); {
+	case x.copiedBytes > maxCopiedBytes:
+		return nil, errCopiedSize
+	case bytes.Equal(reply, oversizedCallReply): // The runner cannot charge for the discarded reply.
+		return nil, errReplySize
+	}
+	return reply, nil
+}
+
+// checkDeclaredKeys fails for a key outside KEYS, since only those order the script among its connection's requests.
+func (h *scriptHost) checkDeclaredKeys(spec *registry.Spec, arguments [][]byte) error {
+	indexes, _ := spec.AppendKeyIndexes(make([]int, 0, typicalKeyCount), arguments) // The parser reports the error.
+	for _, index := range indexes {
+		if _, isDeclared := slices.BinarySearchFunc(h.sortedKeys, arguments[index], bytes.Compare); !isDeclared {
+			return fmt.Errorf("ERR script accessed the key '%s', which is not in KEYS; it had no effect",
+				registry.QuoteText(arguments[index], registry.MaxQuotedBytes))
+		}
+	}
+	return nil
+}
+
+// runCheck evaluates a CHECK on the script's current state, and aborts the run unless it holds.
+func (h *scriptHost) runCheck(spec *registry.Spec, arguments [][]byte) (reply []byte, err error) {
+	check, err := parseCommand(spec, arguments)
+	if err == nil {
+		err = h.checkDeclaredKeys(spec, arguments)
+	}
+	if err == nil && !h.executor.loadEntry(bytes.Clone(check.Words[0])).MeetsConditions(&check) {
+		err = fmt.Errorf("CHECKFAILED %d %s", h.callCount-1, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes))
+	}
+	return []byte(resp.OK), err
+}
+
+// CheckPermission implements script.Host. A user who may only read can run only the read-only forms.
+func (h *scriptHost) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
+	spec := Lookup(arguments[0])
+	return spec != nil, spec != nil && (!spec.IsWrite() || !h.isReadOnly)
+}
+
+// LogMessage implements script.Host. It discards message, which every replica and every replay would repeat.
+func (*scriptHost) LogMessage(int, []byte) {}
