@@ -23,6 +23,7 @@ var mutations = slices.Concat(
 	progressMutations,
 	readMutations,
 	refundMutations,
+	evalMutations,
 	rerouteMutations,
 	restoreMutations,
 	rollbackMutations,

@@ -129,6 +129,9 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if err != nil {
 		return Operation{}, err
 	}
+	if !hasToken && isScriptCommand(spec) {
+		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
+	}
 	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
 	if len(parsed.Words) > 0 {
 		firstKey = parsed.Words[0]
@@ -137,7 +140,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	}
 	slot := slotmap.GetSlot(firstKey)
 	if hasToken {
-		if err := compiled.setToken(slot, token.Name, options.getRetention()); err != nil {
+		if err := compiled.setToken(slot, token.Name, max(options.getRetention(), token.MinRetention)); err != nil {
 			return Operation{}, err
 		}
 	}

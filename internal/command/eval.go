@@ -25,7 +25,7 @@ func newScriptFamily() registry.Family {
 		newSpec("evalsha", registry.ClassWrite, "noscript stale"),
 		newSpec("eval_ro", registry.ClassRead, "readonly noscript stale"),
 		newSpec("evalsha_ro", registry.ClassRead, "readonly noscript stale"),
-		{Name: "script", Class: registry.ClassConnection, Arity: -2, Flags: strings.Fields("noscript")},
+		{Name: "script", Class: registry.ClassConnection, Arity: -2},
 	}}
 }
 

@@ -17,6 +17,8 @@ const maxCachedScriptBytes, cachedScriptOverheadBytes = 4 << 20, 512
 type cachedScript struct {
 	source   []byte
 	compiled *script.Script
+	// hasTokenLiteral is set if source matches tokenLiteralPattern.
+	hasTokenLiteral bool
 }
 
 // ScriptCache holds compiled scripts, and evicts them in insertion order. It is safe for concurrent use.
@@ -30,6 +32,14 @@ type ScriptCache struct {
 
 // LoadScript returns the compiled form of source, and caches it. The text of an error is the RESP error to send.
 func (c *ScriptCache) LoadScript(source []byte) (*script.Script, error) {
+	cached, err := c.loadEntry(source)
+	if err != nil {
+		return nil, err
+	}
+	return cached.compiled, nil
+}
+
+func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, error) {
 	if c == nil {
 		c = new(ScriptCache)
 	}
@@ -37,7 +47,7 @@ func (c *ScriptCache) LoadScript(source []byte) (*script.Script, error) {
 	cached := c.bySource[string(source)]
 	c.mutex.RUnlock()
 	if cached != nil {
-		return cached.compiled, nil
+		return cached, nil
 	}
 	if len(source) > rowformat.MaxValueBytes {
 		return nil, registry.ErrValueTooLarge
@@ -46,8 +56,9 @@ func (c *ScriptCache) LoadScript(source []byte) (*script.Script, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ERR %s", lineBreakReplacer.Replace(err.Error()))
 	}
-	c.insertScript(&cachedScript{bytes.Clone(source), compiled})
-	return compiled, nil
+	cached = &cachedScript{bytes.Clone(source), compiled, tokenLiteralPattern.Match(source)}
+	c.insertScript(cached)
+	return cached, nil
 }
 
 func (c *ScriptCache) insertScript(added *cachedScript) {

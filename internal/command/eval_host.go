@@ -25,7 +25,6 @@ var (
 	errScriptSteps       = registry.NewLimitError("script", maxScriptSteps, "steps")
 	errScriptMemory      = registry.NewLimitError("script", maxScriptMemoryBytes, "bytes (16 MiB) of allocations")
 	errScriptWrittenSize = registry.NewLimitError("script", maxScriptWrittenBytes, "bytes (4 MiB) in the arguments of writes")
-	errScriptToken       = errors.New("ERR TOKEN is not allowed in a script; use ONCE, or queue TOKEN in a transaction with the script")
 	errScriptCommand     = errors.New("ERR Unknown Redis command called from script")
 	errScriptArity       = errors.New("ERR Wrong number of args calling Redis command from script")
 
@@ -120,8 +119,8 @@ func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
 		return registry.EncodeError(errScriptCommand), nil
 	case !registry.MatchArity(spec.Arity, len(arguments)):
 		return registry.EncodeError(errScriptArity), nil
-	case spec.Name == "token":
-		return nil, errScriptToken
+	case spec.Name == "token" && !h.isReadOnly:
+		return h.verifyToken(spec, arguments)
 	case spec.Name == "check":
 		return h.runCheck(spec, arguments)
 	case !spec.IsQueueable() || isScriptCommand(spec):

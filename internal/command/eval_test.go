@@ -19,11 +19,27 @@ func TestEval(t *testing.T) {
 			EVAL redis.call('DECR',KEYS[2])redis.call('SET',KEYS[1],1,'PX',500)redis.call('ONEXPIRE',KEYS[1],KEYS[2],1)return(1) 2 {e}h {e}n => :1
 			EVAL_RO return(redis.call('GET',KEYS[1])) 1 {e}n => 4
 			advance 1s
-			EVAL_RO return(redis.call('GET',KEYS[2])) 2 {e}h {e}n => 5`,
+			EVAL_RO return{redis.call('GET',KEYS[2]),redis.call('EXISTS',KEYS[1])} 2 {e}h {e}n => *2 5 :0`,
 		"ONCE runs a script once": `
 			ONCE t EVAL return(redis.call('INCR',KEYS[1])) 1 a => :1
 			ONCE t EVAL return(redis.call('INCR',KEYS[1])) 1 a => :1
 			GET a => 1`,
+		"TOKEN runs a script once": `
+			EVAL assert(redis.call('EXISTS','a')<2)redis.call('TIME')redis.call('TOKEN','a',ARGV[1])return(redis.call('INCR','a')) 1 a t => :1
+			EVAL assert(redis.call('EXISTS','a')<2)redis.call('TIME')redis.call('TOKEN','a',ARGV[1])return(redis.call('INCR','a')) 1 a t => :1
+			RESOLVE a t 1 => *2 committed :1
+			RESOLVE a u 1 => *1 aborted
+			EVAL redis.call('token','a','u')redis.call('INCR','a') 1 a => -ABORTED RESOLVE has settled this token as aborted; the write did not run
+			EVAL redis.call('token','a','t')redis.call('DECR','a') 1 a => -ERR this token was already used for a different command
+			GET a => 1`,
+		"a token records a failed CHECK": `
+			EVAL redis.call('TOKEN','a','t')redis.call('CHECK','a','EQ',1)redis.call('INCR','a') 1 a => -CHECKFAILED 1 a
+			SET a 1 => +OK
+			EVAL redis.call('TOKEN','a','t')redis.call('CHECK','a','EQ',1)redis.call('INCR','a') 1 a => -CHECKFAILED 1 a`,
+		"scripts without keys": `
+			MULTI EVAL return(1) 0; EVAL_RO return(#redis.call('TIME')) 0 => *2 :1 :2
+			MULTI SET a 1; EVAL return(1) 0 => *2 +OK :1
+			ONCE t EVAL return(1) 0 => :1`,
 		"a failed CHECK undoes the writes": `
 			EVAL redis.call('SET','a',1)redis.pcall('CHECK','a','NE',1) 1 a => -CHECKFAILED 1 a
 			EXISTS a => :0`,
@@ -33,9 +49,10 @@ func TestEval(t *testing.T) {
 	})
 }
 
-func TestEvalOverALimitHasNoEffect(t *testing.T) {
+func TestEvalAbortHasNoEffect(t *testing.T) {
 	for body, expectedError := range map[string]string{
 		"repeat(tostring)(1)until(false)":                             "steps",
+		"redis.call('TOKEN','a','t')":                                 "before its writes",
 		"string.rep('x',2^25)":                                        "exceeds",
 		"repeat(redis.call)('SET','a',('x'):rep(2^19))until(false)":   "arguments of writes",
 		"repeat(redis.pcall)('SETRANGE','a',1000000,'x')until(false)": "replaces a part",
@@ -45,6 +62,15 @@ func TestEvalOverALimitHasNoEffect(t *testing.T) {
 		if !strings.Contains(reply, expectedError) || d.runLine("EXISTS a") != ":0" {
 			t.Errorf("%s: reply %q, expected %q and no effect", body, reply, expectedError)
 		}
+	}
+}
+
+func TestEvalRefusesATokenThatDependsOnKeys(t *testing.T) {
+	d := newDatabase(t)
+	d.runLine("SET a 1")
+	reply := d.runLine("EVAL redis.call('TOKEN','a',redis.call('GET','a')or't')redis.call('INCR','a') 1 a")
+	if !strings.Contains(reply, "whatever its keys contain") || d.runLine("GET a") != "1" {
+		t.Fatalf("reply %q, expected a refusal without effect", reply)
 	}
 }
 

@@ -112,10 +112,7 @@ func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction,
 	if err != nil {
 		return called, err
 	}
-	copied := make([][]byte, len(arguments))
-	for index, argument := range arguments {
-		copied[index] = slices.Clip(bytes.Clone(argument))
-	}
+	copied := copyArguments(arguments)
 	if called, err = parseCommand(spec, copied); err != nil {
 		return called, err
 	}
@@ -124,6 +121,14 @@ func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction,
 		x.copiedBytes += x.loadEntry(keys[0]).GetLength()
 	}
 	return called, err
+}
+
+func copyArguments(arguments [][]byte) [][]byte {
+	copied := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		copied[index] = slices.Clip(bytes.Clone(argument))
+	}
+	return copied
 }
 
 func (x *executor) checkCallable(spec *registry.Spec) error {

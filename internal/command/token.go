@@ -147,10 +147,11 @@ func (x *executor) executeWithToken() {
 	}
 }
 
-// hasTransactionFailed reports whether a transaction without effect has an error reply that its duplicates must get too.
+// hasTransactionFailed reports whether a transaction or script without effect has an error reply that its duplicates must get too.
 // A failed WATCH has no error, and fails in each duplicate anyway. -NOQUORUM and -OVERLOADED ask for a retry with the same token.
 func (x *executor) hasTransactionFailed() bool {
-	return x.recordsFailures() && x.program.isTransaction && x.reply.FirstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
+	isTransaction := x.program.isTransaction || hasTrait(&x.program.instructions[0], registry.TraitScript)
+	return x.recordsFailures() && isTransaction && x.reply.FirstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
 }
 
 // isCommandRefused reports whether the program is one command, which a limit or a bad argument has kept from running.
