@@ -1,7 +1,7 @@
 """Checks redis-py with its default settings.
 
 Usage: python3 redis_py.py plain|cluster HOST PORT (commands | exec | failover ONCE|FCALL|TOKEN [REINITIALIZE_STEPS]
-    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order)
+    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order | scripts)
 PYTHONPATH must have examples/onetripexec.
 """
 
@@ -15,6 +15,7 @@ import time
 import redis
 import redis.asyncio
 from onetrip_exec import Argument, Key, encode_commands
+from redis.lock import Lock
 
 Client = redis.Redis | redis.RedisCluster
 
@@ -164,6 +165,19 @@ def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: 
             assert str(error).startswith(("NOQUORUM", "OVERLOADED", "UNKNOWN")), error
 
 
+def check_scripts(client: Client, name: str) -> None:
+    first, second = (Lock(client, name, timeout=60) for _ in range(2))
+    assert first.acquire(blocking=False)
+    assert not second.acquire(blocking=False)
+    assert first.extend(60) and first.reacquire()
+    first.release()
+    assert second.acquire(blocking=False)
+    if isinstance(client, redis.Redis):
+        pipeline = client.pipeline()
+        client.register_script("return redis.call('DEL', KEYS[1])")(keys=[name], client=pipeline)
+        assert pipeline.execute() == [1]
+
+
 def main() -> None:
     mode, host, port, check_name, *arguments = sys.argv[1:]
     client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
@@ -174,6 +188,8 @@ def main() -> None:
         check_failover(client, *arguments)
     elif check_name == "exec":
         check_exec(client, f"redis-py-{mode}")
+    elif check_name == "scripts":
+        check_scripts(client, f"redis-py-{mode}")
     elif check_name == "order":
         check_order(client)
     elif check_name in ("ONCE", "TOKEN"):

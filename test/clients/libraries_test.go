@@ -1,0 +1,79 @@
+package clients
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/go-redis/redis_rate/v10"
+	"github.com/go-redsync/redsync/v4"
+	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestScriptLibraries(t *testing.T) {
+	address, remoteAddress := startCluster(t)
+	remote := newPlainClient(t, &redis.Options{Addr: remoteAddress})
+	for name, client := range map[string]redis.UniversalClient{
+		"RESP2":   newPlainClient(t, &redis.Options{Addr: address, Protocol: 2}),
+		"cluster": newClusterClient(t, address),
+	} {
+		t.Run("redsync-"+name, func(t *testing.T) { testRedsync(t, client, remote) })
+		t.Run("redis_rate-"+name, func(t *testing.T) { testRedisRate(t, client, remote) })
+		t.Run("EVALSHA-"+name, func(t *testing.T) { testEvalSHA(t, client) })
+	}
+	t.Run("RESP3", func(t *testing.T) {
+		for range 2 { // The second reply is the token's.
+			reply, err := remote.Eval(t.Context(), "redis.call('TOKEN', KEYS[1], 't') return {map={a={double=1.5}}}", []string{"typed"}).Result()
+			if expected := (map[any]any{"a": 1.5}); !reflect.DeepEqual(reply, expected) {
+				t.Errorf("reply %v with the error %v, expected %v", reply, err, expected)
+			}
+		}
+	})
+	runNodeClients(t, "libraries.js", address)
+	runPythonClients(t, "scripts", address)
+}
+
+func testRedsync(t *testing.T, client, remote redis.UniversalClient) {
+	first, second := redsync.New(goredis.NewPool(client)).NewMutex(t.Name()), redsync.New(goredis.NewPool(remote)).NewMutex(t.Name())
+	testutil.RequireNoError(t, first.Lock())
+	if second.TryLock() == nil {
+		t.Fatal("two sites hold the lock")
+	}
+	for _, operation := range []func() (bool, error){first.Extend, first.Unlock} {
+		if ok, err := operation(); !ok {
+			t.Fatalf("the owner cannot extend or release the lock: %v", err)
+		}
+	}
+	testutil.RequireNoError(t, second.TryLock())
+}
+
+func testRedisRate(t *testing.T, clients ...redis.UniversalClient) {
+	for index, expected := range []int{1, 1, 1, 0, 0} {
+		result, err := redis_rate.NewLimiter(clients[index%len(clients)]).Allow(t.Context(), t.Name(), redis_rate.PerHour(3))
+		testutil.RequireNoError(t, err)
+		if result.Allowed != expected {
+			t.Fatalf("request %d: Allowed is %d, expected %d", index, result.Allowed, expected)
+		}
+	}
+}
+
+func testEvalSHA(t *testing.T, client redis.UniversalClient) {
+	ctx, keys, script := t.Context(), []string{t.Name()}, redis.NewScript("return redis.call('INCR', KEYS[1])")
+	testutil.RequireNoError(t, script.Run(ctx, client, keys).Err())
+	testutil.RequireNoError(t, client.ScriptFlush(ctx).Err())
+	if err := script.EvalSha(ctx, client, keys).Err(); !redis.HasErrorPrefix(err, "NOSCRIPT") {
+		t.Fatalf("error %v after SCRIPT FLUSH, expected NOSCRIPT", err)
+	}
+	testutil.RequireNoError(t, script.Load(ctx, client).Err())
+	for _, pipeline := range []redis.Pipeliner{client.Pipeline(), client.TxPipeline()} {
+		script.EvalSha(ctx, pipeline, keys)
+		_, err := pipeline.Exec(ctx)
+		testutil.RequireNoError(t, err)
+	}
+	reply, err := client.FCall(ctx, "onetrip_exec", keys, 4, "EVALSHA", script.Hash(), 1, 1).Result()
+	if !reflect.DeepEqual(reply, []any{int64(4)}) {
+		t.Fatalf("reply %v with the error %v, expected [4]", reply, err)
+	}
+}
