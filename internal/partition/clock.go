@@ -16,6 +16,7 @@ type Monitor interface {
 	Now() order.Timestamp
 	IsSynchronized() bool
 	ReadInterval() order.Interval
+	ReadUptime() time.Duration
 	RequestSamples()
 	BoundTime(instant order.Uptime) order.Timestamp
 	ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp

@@ -65,7 +65,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		} else if status.IsCoordinator {
-			operations = append(operations, p.options.Machine.CollectElapsed(func() time.Duration { return time.Since(p.start) }, rowLimit)...)
+			operations = append(operations, p.options.Machine.CollectElapsed(p.options.Monitor.ReadUptime, rowLimit)...)
 		}
 		if len(operations) == 0 {
 			continue

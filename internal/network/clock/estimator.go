@@ -27,6 +27,7 @@ type estimator struct {
 	matrix    delayMatrix
 	clock     protocolClock
 	interval  intervalClock
+	slew      slewLimiter
 	stepState
 	// isMember is set once the node has an agreed membership. Until then no row is dated by its cluster time.
 	isMember bool

@@ -24,6 +24,8 @@ type simulatedNode struct {
 	startTime     time.Duration
 	wallSkew      time.Duration
 	suspendedTime time.Duration
+	// totalSlew is what a time daemon has added to the clocks since the start of the process. It adds slewPerStep in each step.
+	totalSlew, slewPerStep time.Duration
 	// isPaused stops the process, isSuspended its monotonic clock too, and isFrozen all of its clocks.
 	isPaused, isSuspended, isFrozen bool
 	// resumeTime is the end of the last freeze, or zero. After one, the upper end bounds only the instants that it confirms.
@@ -75,7 +77,7 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		}
 		node := &s.nodes[id]
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
-		node.suspendedTime = 0
+		node.suspendedTime, node.totalSlew, node.wallSkew = 0, 0, node.wallSkew+node.totalSlew
 		node.startTime, node.lastTime, node.interval.startBound = s.now, 0, time.Duration(node.storedBound)
 		node.stepState, node.isMember = node.storedSteps, true
 		node.selectStartCompensation(s.readSystemClocks(id))
@@ -97,7 +99,13 @@ func (s *simulation) readClocks(id config.NodeID) reading {
 }
 
 func (s *simulation) readSystemClocks(id config.NodeID) reading {
-	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew), suspendedTime: s.nodes[id].suspendedTime}
+	node := &s.nodes[id]
+	slewedTime := s.now + node.totalSlew
+	if node.totalSlew != 0 || node.slew.excess != 0 {
+		node.observeSlew(slewedTime-node.startTime, node.totalSlew)
+	}
+	node.slew.sampleTime = slewedTime - node.startTime
+	return node.slew.convertReading(reading{monotonic: slewedTime - node.startTime, wall: initialWall.Add(slewedTime + node.wallSkew), suspendedTime: node.suspendedTime})
 }
 
 func (s *simulation) sendProbe(from, to config.NodeID, needsReply bool) {
@@ -115,6 +123,7 @@ func (s *simulation) runFor(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.now += simulatedStep
 		for id := range config.NodeID(siteCount) {
+			s.nodes[id].totalSlew += s.nodes[id].slewPerStep
 			switch node := &s.nodes[id]; {
 			case node.isSuspended:
 				node.startTime, node.suspendedTime = node.startTime+simulatedStep, node.suspendedTime+simulatedStep
@@ -154,7 +163,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 			}
 		}
 	}
-	if now = s.readClocks(id); now.monotonic%probeInterval == simulatedStep {
+	if now = s.readClocks(id); (s.now-node.startTime)%probeInterval == simulatedStep {
 		node.storedSteps = node.getDurableState()
 		if interval := node.readInterval(now); interval.IsClosed() {
 			node.storedBound = interval.Earliest

@@ -3,7 +3,7 @@ package clock
 import "time"
 
 // HoldoverStore keeps a node's holdover across restarts of the process, and loses it in a reboot. When the
-// system's boot clock read bootTime, the true time was between bootTime+low and bootTime+high.
+// system's boot clock, less its slew, read bootTime, the true time was between bootTime+low and bootTime+high.
 type HoldoverStore interface {
 	LoadOffsets() (bootTime, low, high time.Duration, isStored bool)
 	StoreOffsets(bootTime, low, high time.Duration)
@@ -18,10 +18,10 @@ func (m *Monitor) SetHoldoverStore(store HoldoverStore) {
 	m.estimator.interval.loadHoldover(store, now, bootTime)
 }
 
-// bracketClocks returns a reading, and the range of the boot clock in which it was taken.
+// bracketClocks returns a reading, and the range of the boot clock, less its slew, in which it was taken.
 func (m *Monitor) bracketClocks() (now reading, bootTime bounds) {
 	bootTime.low, now, bootTime.high = m.host.ReadBootClock(), m.readClocks(), m.host.ReadBootClock()
-	return now, bootTime
+	return now, bootTime.shiftBy(-m.estimator.slew.totalSlew)
 }
 
 func (c *intervalClock) saveHoldover(store HoldoverStore, now reading, bootTime bounds) {

@@ -132,9 +132,16 @@ func (m *Monitor) Now() order.Timestamp {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if clock := &m.estimator.clock; clock.isSynchronized {
-		return clock.readTime(time.Since(m.startTime))
+		return clock.readTime(m.readMonotonicClock())
 	}
 	return m.readClocks().wall
+}
+
+// ReadUptime reads the monotonic clock of order.Uptime. Unlike that of package time, it follows no fast slew.
+func (m *Monitor) ReadUptime() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.readMonotonicClock()
 }
 
 // IsSynchronized reports whether the protocol clock and the interval's Earliest have been taken from a majority of
@@ -184,8 +191,25 @@ func (m *Monitor) readAllClocks() reading {
 	return m.estimator.compensateReading(m.readAllSystemClocks())
 }
 
+// readMonotonicClock is a faster readSystemClocks().monotonic.
+func (m *Monitor) readMonotonicClock() time.Duration {
+	if elapsed := time.Since(m.startTime); !m.estimator.slew.needsSample(elapsed) {
+		return m.estimator.slew.convertMonotonic(elapsed)
+	}
+	return m.readSystemClocks().monotonic
+}
+
+// readSystemClocks returns a reading with every step, but with a limited slew.
 func (m *Monitor) readSystemClocks() reading {
+	return m.estimator.slew.convertReading(m.readSlewedClocks())
+}
+
+// readSlewedClocks returns an unconverted reading, within slewSampleInterval of a sample of the slew.
+func (m *Monitor) readSlewedClocks() reading {
 	now := time.Now()
+	for ; m.estimator.slew.needsSample(now.Sub(m.startTime)); now = time.Now() {
+		m.estimator.observeSlew(now.Sub(m.startTime), m.host.ReadSlew())
+	}
 	return reading{
 		monotonic: now.Sub(m.startTime),
 		wall:      order.Timestamp(now.UnixNano()).Add(m.host.GetClockSkew()),
@@ -194,9 +218,9 @@ func (m *Monitor) readSystemClocks() reading {
 
 // readAllSystemClocks also sets suspendedTime, which takes a system call.
 func (m *Monitor) readAllSystemClocks() reading {
-	bootTime, now := m.host.ReadBootClock(), m.readSystemClocks()
+	bootTime, now := m.host.ReadBootClock(), m.readSlewedClocks()
 	now.suspendedTime = bootTime - m.startBootTime - now.monotonic
-	return now
+	return m.estimator.slew.convertReading(now)
 }
 
 func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {

@@ -7,7 +7,7 @@ import (
 
 // The cluster time follows no step of the wall clocks. A node subtracts the accepted steps and its own compensation
 // from each reading of the system's wall clock, and the rest of this package sees only the result.
-// docs/safety.md has the rules, S1 to S4.
+// docs/safety.md has the rules, S1 to S6.
 
 // MaxFollowedStep is the largest distance from the holdover at which a wall clock is not compensated. It includes a leap second.
 const MaxFollowedStep = time.Second

@@ -15,8 +15,9 @@ type holdoverContent struct {
 type HoldoverFile mappedFile[holdoverContent]
 
 // OpenHoldover maps the file of the node that owns dataDirectory, and creates it if necessary.
+// The file "holdover" of release 482090b is not read, since its boot times include the slew.
 func (m *Memory) OpenHoldover(dataDirectory string) (*HoldoverFile, error) {
-	file, err := openMappedFile[holdoverContent](m, dataDirectory, "holdover")
+	file, err := openMappedFile[holdoverContent](m, dataDirectory, "raw-holdover")
 	return (*HoldoverFile)(file), err
 }
 

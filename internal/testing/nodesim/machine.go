@@ -44,6 +44,18 @@ type process struct {
 type hostClocks struct {
 	bootTime time.Time
 	skew     *atomic.Int64
+	// From slewStart, unless that is nil, 1/slewDivisor of the simulated time is a time daemon's slew.
+	slewStart *atomic.Pointer[time.Time]
+}
+
+// slewDivisor makes the clocks faster than the true time by a twelfth.
+const slewDivisor = 13
+
+func (c hostClocks) ReadSlew() time.Duration {
+	if start := c.slewStart.Load(); start != nil {
+		return time.Since(*start) / slewDivisor
+	}
+	return 0
 }
 
 func (c hostClocks) ReadBootClock() time.Duration { return time.Since(c.bootTime) }
