@@ -53,6 +53,8 @@ type DataTarget struct {
 	Uncertainty    time.Duration `json:"uncertainty_ns"`
 	IsClockRunning bool          `json:"is_clock_running"`
 	PartitionCount int           `json:"partition_count"`
+	// UnixOffset is the sum of the accepted steps of the wall clocks.
+	UnixOffset time.Duration `json:"unix_offset_ns,omitempty"`
 	// AdminAddresses lists every member, so that consecutive ones are at different sites.
 	AdminAddresses []string `json:"admin_addresses"`
 }

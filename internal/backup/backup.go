@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -57,7 +58,7 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 	return &b.manifest, nil
 }
 
-// prepareDownload returns a download that fails if it overlaps a restore, and the number of keys.
+// prepareDownload returns a download that fails if it overlaps a restore or an accept-time, and the number of keys.
 func prepareDownload(ctx context.Context, options Options) (_ download, keyCount int64, _ error) {
 	c, err := connectCluster(ctx, options)
 	if err != nil {
@@ -72,8 +73,24 @@ func prepareDownload(ctx context.Context, options Options) (_ download, keyCount
 		if err == nil && phase != initialPhase {
 			return errors.New("a restore into this cluster ran meanwhile; repeat the command")
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return c.checkNoAcceptance(ctx)
 	}}, keyCount, err
+}
+
+// checkNoAcceptance fails if a step has been accepted since target was read, since the parts would have deadlines on different clocks.
+func (c *cluster) checkNoAcceptance(ctx context.Context) error {
+	var current admin.DataTarget
+	err := c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
+		current, err = client.GetDataTarget(ctx)
+		return err
+	})
+	if err == nil && current.UnixOffset != c.target.UnixOffset {
+		return errors.New("accept-time changed the Unix time of every deadline meanwhile; repeat the command")
+	}
+	return err
 }
 
 // backup collects the files of a backup in progress.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 
 // repairLateClocks gives the cluster a time that is behind by lag, and returns once each node has stored the repair as a pending step.
 func (c *testCluster) repairLateClocks(lag time.Duration) {
+	c.startLateClocks(lag)
+	c.stepClocks(0)
+}
+
+func (c *testCluster) startLateClocks(lag time.Duration) {
 	sites := []string{"site0", "site1", "site2"}
 	c.ApplyFault("power-off", sites...)
 	for _, node := range c.GetFile().Nodes {
@@ -20,11 +26,17 @@ func (c *testCluster) repairLateClocks(lag time.Duration) {
 	}
 	c.ApplyFault("skew-clock", append([]string{fmt.Sprint(-lag.Milliseconds())}, sites...)...)
 	c.ApplyFault("start", sites...)
-	for _, name := range []string{"time-bound", "clock-steps"} {
-		for _, node := range c.GetFile().Nodes {
-			waitUntil(c.t, func() error { _, err := os.Stat(filepath.Join(node.DataDirectory, name)); return err })
-		}
-		c.ApplyFault("skew-clock", append([]string{"0"}, sites...)...)
+	c.waitForNodeFiles("time-bound")
+}
+
+func (c *testCluster) stepClocks(skew time.Duration) {
+	c.ApplyFault("skew-clock", fmt.Sprint(skew.Milliseconds()), "site0", "site1", "site2")
+	c.waitForNodeFiles("clock-steps")
+}
+
+func (c *testCluster) waitForNodeFiles(name string) {
+	for _, node := range c.GetFile().Nodes {
+		waitUntil(c.t, func() error { _, err := os.Stat(filepath.Join(node.DataDirectory, name)); return err })
 	}
 }
 
@@ -51,6 +63,54 @@ func TestTransfersDuringAndAfterAClockStepKeepRemainingTimes(t *testing.T) {
 			_, err := importFile(t.Context(), target.getOptions(0), exportPath, io.Discard)
 			testutil.RequireNoError(t, err)
 			target.expectRemainingTime("hold", 30*time.Minute)
+		})
+	}
+}
+
+// runDuringReads returns options that call action after half of the segments.
+func (c *testCluster) runDuringReads(action func()) Options {
+	readCount := 0
+	return c.suspendBefore(func(request recordedRequest) bool {
+		if request.isPostTo("/data/read") {
+			readCount++
+		}
+		return readCount > segmentCount/2
+	}, action)
+}
+
+func TestTransfersSpanAClockStepButNotItsAcceptance(t *testing.T) {
+	const holdCount, holdDuration = 100, time.Hour
+	for _, isExport := range []bool{false, true} {
+		t.Run(fmt.Sprint("isExport=", isExport), func(t *testing.T) {
+			source, target := startCluster(t, 1), startCluster(t, 1)
+			var commands [][]any
+			for index := range holdCount {
+				commands = append(commands, []any{"SET", fmt.Sprint("hold", index), 1, "EX", holdDuration.Seconds()})
+			}
+			source.runCommands(commands...)
+			runDownload := func(action func()) (uploadArguments []string, err error) {
+				if isExport {
+					var output strings.Builder
+					_, err = Export(t.Context(), source.runDuringReads(action), nil, &output)
+					return []string{"import", "--input", writeInput(t, output.String())}, err
+				}
+				directory := t.TempDir()
+				_, err = CreateBackup(t.Context(), source.runDuringReads(action), directory)
+				return []string{"restore", "--input", directory}, err
+			}
+			uploadArguments, err := runDownload(func() { source.stepClocks(2 * holdDuration) })
+			testutil.RequireNoError(t, err)
+			target.runExecutable(0, uploadArguments...)
+			target.expectReply("1", "GET", "hold0")
+			client, holdCountsByDelay := target.connectClient(), map[time.Duration]int{}
+			for index := range holdCount {
+				holdCountsByDelay[(client.PTTL(t.Context(), fmt.Sprint("hold", index)).Val()-holdDuration).Round(10*time.Minute)]++
+			}
+			if exactCount, lateCount := holdCountsByDelay[0], holdCountsByDelay[2*holdDuration]; min(exactCount, lateCount) == 0 || exactCount+lateCount != holdCount {
+				t.Errorf("the holds have the delays %v; expected none before the step, and the step after it", holdCountsByDelay)
+			}
+			_, err = runDownload(func() { source.runExecutable(0, "accept-time") })
+			testutil.RequireError(t, err, "accept-time changed")
 		})
 	}
 }

@@ -70,7 +70,7 @@ func (s *Server) GetTarget(context.Context, struct{}) (admin.DataTarget, error) 
 	now := s.Monitor.ReadInterval()
 	target := admin.DataTarget{
 		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.Views.FormatBootstrap(),
-		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
+		IsClockRunning: now.Latest != 0, UnixOffset: now.UnixOffset, PartitionCount: len(current.GetPartitionIDs()),
 	}
 	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.Monitor.Now()).Add(now.UnixOffset))), max(now.Latest.Sub(now.Earliest), 0)
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {

@@ -84,7 +84,10 @@ func (e *estimator) adoptAcceptance(acceptance Acceptance, system reading) {
 	if isContradicted && (acceptance.AlignsPartitions || !e.isMember) {
 		e.interval.holdover = holdover{}
 	}
-	now := e.compensateReading(system)
+	now := e.convertReading(system)
+	if e.interval.holdover.isKnown {
+		now = e.compensateReading(system)
+	}
 	e.discardSamples(now) // Each later sample echoes a probe with this acceptance, so its sender has it too.
 	e.updateInterval(now)
 }

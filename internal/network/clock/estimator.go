@@ -96,6 +96,7 @@ func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) p
 		legacyDelay:     e.legacyDelay,
 		acceptance:      e.acceptance,
 		compensation:    e.compensation,
+		boundLead:       e.interval.getBoundLead(now),
 		needsReply:      !peer.hasEnoughSamples() || needsReply,
 		holdover:        e.interval.readHoldover(now),
 		isReceiverWrong: peer.isWrong || e.pendingStep != 0 && !peer.lastProbe.holdover.isKnown,
@@ -128,9 +129,12 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
 		peer.sampleWallClock()
 		// A right clock takes no holdover from a peer, since that peer's freeze would make it a further wrong one.
-		if received.isReceiverWrong || e.interval.isOwnClockRefuted(now) {
-			e.interval.holdover.mergePeer(received.holdover, peer.wallSamples.getNewest().bounds)
+		if received.isReceiverWrong || e.interval.getBoundLead(now) != 0 {
+			e.interval.mergePeerHoldover(received.holdover, peer.wallSamples.getNewest().bounds, now)
 		}
+	}
+	if received.holdover.isKnown {
+		e.interval.limitLowerEnd(peer)
 	}
 	e.updateInterval(now)
 	if !e.clock.isSynchronized {
@@ -154,9 +158,9 @@ func (e *estimator) discardSamples(now reading) {
 
 func (e *estimator) updateInterval(now reading) {
 	otherSites := e.collectSamples(now)
-	e.interval.updateInterval(now, otherSites)
-	e.interval.ownSamples.getNewest().compensation = e.compensation
+	e.interval.updateInterval(now, e.compensation, otherSites)
 	e.areSystemClocksAgreed = e.updatePendingStep(now, otherSites)
+	e.lowerContinuedClock(otherSites)
 }
 
 func (e *estimator) collectSamples(now reading) []wallHistory {

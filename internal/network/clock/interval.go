@@ -88,7 +88,7 @@ func (c *intervalClock) readInterval(now reading) order.Interval {
 }
 
 // updateInterval samples the own wall clock, and combines it with sites, which has one history of each other site.
-func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
+func (c *intervalClock) updateInterval(now reading, compensation time.Duration, sites []wallHistory) {
 	offset := now.getWallOffset()
 	for _, h := range [...]*holdover{&c.holdover, &c.ownHoldover} {
 		*h = h.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
@@ -96,6 +96,7 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	c.ownSamples.addSample(wallSample{
 		echoedTime: now.monotonic, notBefore: now.monotonic, receiveTime: now.monotonic, sourceOffset: offset,
 		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),
+		compensation: compensation, boundLead: c.getBoundLead(now), hasHoldover: c.holdover.isKnown,
 	})
 	sites = append(sites, c.ownSamples)
 	c.sampleWidth = 0
@@ -104,11 +105,16 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	}
 	previous, closedWidth := c.getBounds(now.monotonic), c.getClosedWidth()
 	next, corrected, hasMajority := c.combineSites(sites, now.monotonic)
+	isStepBack := (next.getWidth() <= closedWidth || !c.holdover.isKnown) && c.isStepBack(next)
+	if hasMajority {
+		high := c.boundRefutedClocks(sites, now.monotonic)
+		next.high, corrected.high = max(next.high, high), max(corrected.high, high)
+	}
 	c.isAgreed = hasMajority && next.getWidth() <= closedWidth
 	switch {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
-	case (c.isAgreed || !c.holdover.isKnown) && c.isStepBack(next) && now.monotonic-c.withheldSince < disagreementTimeout:
+	case isStepBack && now.monotonic-c.withheldSince < disagreementTimeout:
 		// Most clocks were set back during a reboot. Each of their nodes now continues from its startBound (rule S3).
 		if !c.holdover.isKnown {
 			c.holdover = holdover{bounds{c.startBound, c.startBound}, true}
@@ -119,11 +125,10 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 		c.ownHoldover.mergeAgreement(next)
 		next, c.hasLatest, c.startBound = next.narrowTo(corrected), true, 0
 	default:
-		c.holdover.isKnown = c.holdover.isKnown && c.holdover.bounds.getGapTo(next) == 0
+		// A compensated clock would take the holdover of any peer next, which could move the median.
+		c.holdover.isKnown = c.holdover.isKnown && (compensation != 0 || c.holdover.bounds.getGapTo(next) == 0)
 		next = next.narrowTo(corrected)
-		if !isClusterTimeBefore(previous.low, sites, now.monotonic) {
-			next = next.narrowTo(bounds{previous.low, next.high})
-		}
+		next = next.narrowTo(bounds{previous.low, next.high})
 		// After a reset, further sites are awaited, because startBound and the holdovers may be from a wrong majority.
 		isClosed := next.getWidth() <= closedWidth && now.monotonic-c.resetTime >= disagreementTimeout
 		c.hasLatest = isClosed || c.hasLatest && next.high-previous.high <= closedWidth || now.monotonic-c.withheldSince >= disagreementTimeout
@@ -200,12 +205,22 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 	majority := knowledge.GetMajority(c.siteCount)
 	for _, instant := range slices.Backward(instants) {
 		measuredSites, correctedSites := make([]bounds, 0, knowledge.MaxSites), make([]bounds, 0, knowledge.MaxSites)
+		refutedCount, minUnrefuted := 0, time.Duration(math.MaxInt64)
 		for _, history := range sites {
-			if measured, corrected, isCovered := history.getBoundsSince(instant, now); isCovered {
-				if c.isRefuted(measured, now) {
-					corrected.low = math.MaxInt64
-				}
+			measured, corrected, isCovered := history.getBoundsSince(instant, now)
+			if isCovered {
 				measuredSites, correctedSites = append(measuredSites, measured), append(correctedSites, corrected)
+			}
+			if c.isRefuted(measured, now) && !history.getNewest().hasHoldover {
+				refutedCount++
+			} else {
+				minUnrefuted = min(minUnrefuted, corrected.low)
+			}
+		}
+		// Further sites are awaited first, since the unrefuted clocks may all be ahead.
+		if refutedCount < majority && (c.hasLatest || now-c.withheldSince >= disagreementTimeout) {
+			for index := range correctedSites {
+				correctedSites[index].low = max(correctedSites[index].low, minUnrefuted)
 			}
 		}
 		switch {
@@ -217,25 +232,6 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 		}
 	}
 	return measured, corrected, hasMajority
-}
-
-// isRefuted reports whether startBound proves a wall clock wrong. The right clock of any majority is then another
-// one, so this one need not limit the lower end (rule T8).
-func (c *intervalClock) isRefuted(measured bounds, now time.Duration) bool {
-	return c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
-}
-
-// isOwnClockRefuted reports whether a node without a holdover knows its wall clock to be behind.
-func (c *intervalClock) isOwnClockRefuted(now reading) bool {
-	return !c.holdover.isKnown && c.isRefuted(bounds{now.getWallOffset(), now.getWallOffset()}, now.monotonic)
-}
-
-// isClusterTimeBefore reports whether a compensated clock is over MaxFollowedStep before low. Its node may be one of a
-// majority that has continued from its stored bounds, and has dated rows by that earlier time (rule S3).
-func isClusterTimeBefore(low time.Duration, sites []wallHistory, now time.Duration) bool {
-	return slices.ContainsFunc(sites, func(h wallHistory) bool {
-		return h.isCompensated() && h.getNewest().getBounds(now).high+MaxFollowedStep < low
-	})
 }
 
 // selectBounds returns the highest time that a majority of the clocks have reached, and the lowest that a majority

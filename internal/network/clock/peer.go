@@ -88,6 +88,7 @@ func (p *peerState) sampleWallClock() {
 	p.wallSamples.addSample(wallSample{
 		echoedTime: received.echoedTime, notBefore: notBefore, receiveTime: p.receiveTime, sourceOffset: received.sendTime.getWallOffset(),
 		bounds: bounds{wall - p.receiveTime, high}, measuredHigh: high, correction: received.holdover.getCorrection(0), compensation: received.compensation,
+		boundLead: received.boundLead, hasHoldover: received.holdover.isKnown,
 	})
 }
 

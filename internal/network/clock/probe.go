@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-const probeVersion = 5
+const probeVersion = 6
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -32,6 +32,8 @@ type probe struct {
 	// acceptance and compensation are those of the sender's stepState, and have been subtracted from sendTime.wall.
 	acceptance   Acceptance
 	compensation time.Duration
+	// boundLead is how far the sender's stored bound is ahead of sendTime.wall if it refutes that, and otherwise zero.
+	boundLead time.Duration
 	// needsReply asks for a probe in return at once, since the sender needs a new sample.
 	needsReply bool
 	// holdover has offsets from sendTime.wall.
@@ -59,6 +61,7 @@ func serializeProbe(c *codec.Coder, p *probe) {
 	codec.Signed(c, &p.legacyDelay, 0)
 	serializeAcceptance(c, &p.acceptance)
 	codec.Signed(c, &p.compensation, 0)
+	codec.Signed(c, &p.boundLead, 0)
 	codec.Bool(c, &p.needsReply)
 	serializeHoldover(c, &p.holdover)
 	codec.Bool(c, &p.isReceiverWrong)

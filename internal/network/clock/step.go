@@ -30,14 +30,19 @@ func (s *stepState) convertReading(system reading) reading {
 // compensateReading is convertReading after an update of the compensation (rule S1). It needs system.suspendedTime.
 func (e *estimator) compensateReading(system reading) reading {
 	c, now := &e.interval, e.convertReading(system)
-	if !c.holdover.isKnown {
+	reference := c.holdover
+	if !reference.isKnown {
+		reference = holdover{c.current, c.hasEarliest}
+	}
+	if !reference.isKnown {
 		return now
 	}
 	suspended := c.getSuspendedDuration(now)
-	current := c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, suspended)
+	current := reference.advanceBy(now.monotonic-c.updateTime.monotonic, suspended)
 	expectedOffset := c.updateTime.getWallOffset() + suspended
-	if current.getCorrection(expectedOffset).Abs() > MaxFollowedStep {
-		expectedOffset = current.bounds.low + current.bounds.getWidth()/2
+	isReset := c.holdover.isKnown && current.getCorrection(expectedOffset).Abs() > MaxFollowedStep
+	if isReset {
+		expectedOffset = current.bounds.low + min(current.bounds.getWidth()/2, agreementWidth)
 	}
 	step, systemError := now.getWallOffset()-expectedOffset, current.getCorrection(now.getWallOffset()+e.compensation).Abs()
 	switch hasStepped := step.Abs() > wallStepTolerance; {
@@ -47,7 +52,11 @@ func (e *estimator) compensateReading(system reading) reading {
 	case hasStepped, e.pendingStep == 0 && systemError <= MaxFollowedStep/2:
 		e.compensation = 0
 	}
-	return e.convertReading(system)
+	if now = e.convertReading(system); isReset { // readHoldover would otherwise count the reset as a suspend.
+		e.detectSuspend(now, false)
+		e.updateInterval(now)
+	}
+	return now
 }
 
 // selectStartCompensation keeps or drops a stored compensation, since the wall clock may have returned during a reboot.
@@ -56,6 +65,15 @@ func (e *estimator) selectStartCompensation(system reading) {
 	earlierOffset := e.convertReading(system).getWallOffset() + min(e.compensation, 0)
 	if isCompensatedEarlier := e.compensation > 0; isCompensatedEarlier == e.interval.isRefuted(bounds{earlierOffset, earlierOffset}, system.monotonic) {
 		e.compensation = 0
+	}
+}
+
+// lowerContinuedClock closes the interval of nodes that have continued from different bounds, while a site is missing (rule S3).
+func (e *estimator) lowerContinuedClock(sites []wallHistory) {
+	c := &e.interval
+	if e.pendingStep != 0 && c.startBound != 0 && c.hasLatest && c.holdover.bounds.low > c.current.low+MaxFollowedStep &&
+		!slices.ContainsFunc(sites, func(h wallHistory) bool { return !h.getNewest().hasHoldover }) {
+		c.holdover.bounds = bounds{c.current.low, c.current.low}
 	}
 }
 

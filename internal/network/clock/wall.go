@@ -50,6 +50,9 @@ type wallSample struct {
 	correction time.Duration
 	// compensation is that of the source's stepState.
 	compensation time.Duration
+	// boundLead and hasHoldover are from the source's probe.
+	boundLead   time.Duration
+	hasHoldover bool
 }
 
 func (s *wallSample) getBounds(now time.Duration) bounds {
@@ -78,16 +81,13 @@ func (h *wallHistory) addSample(sample wallSample) {
 // and with their corrections. isCovered is false unless there is a sample on each side of instant (rule T2).
 func (h wallHistory) getBoundsSince(instant, now time.Duration) (measured, corrected bounds, isCovered bool) {
 	newest := h.getNewest()
-	if newest.notBefore < instant {
-		return bounds{}, bounds{}, false
-	}
 	measured, corrected = newest.getBounds(now), newest.getBounds(now).shiftBy(newest.correction)
 	for _, sample := range slices.Backward(h) {
 		sampled := sample.getBounds(now)
 		measured, corrected = measured.extendTo(sampled), corrected.extendTo(sampled.shiftBy(sample.correction))
 		if sample.receiveTime <= instant {
-			return measured, corrected, true
+			return measured, corrected, newest.notBefore >= instant
 		}
 	}
-	return bounds{}, bounds{}, false
+	return measured, corrected, false
 }
