@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )

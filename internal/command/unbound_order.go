@@ -32,18 +32,16 @@ func (c *endedCounters) addCounter(key []byte, stored rowformat.Record) {
 
 // findRefunded maps counters to the keys with a possibly earlier deadline that refund them, among the rows of index before to.
 // A key that shares a start with its counter is exempt: one proposal settles both, which the key would otherwise block.
-// A search that reaches its limit without any unbound refund counts as complete, so that it delays no other key.
 func (c *endedCounters) findRefunded(rows RowReader, index rowformat.RowScanner, to []byte) (earlierHolds map[string][]string, isComplete bool) {
 	if len(c.records) == 0 {
 		return nil, true
 	}
 	from, _ := getProvisionalRange()
-	earlierHolds, rowCount, hasUnboundRefund := map[string][]string{}, 0, false
+	earlierHolds, rowCount := map[string][]string{}, 0
 	index.Scan(from, to, func(indexKey, _ []byte) bool {
 		if recordKey := indexKey[rowformat.ExpiryPrefixBytes:]; recordKey[0] == rowformat.RowRecord && c.slots[rowformat.DecodeSlot(recordKey)] {
 			stored, hold := readRecord(rows, recordKey), string(rowformat.GetClientKey(recordKey))
 			for _, refund := range slices.DeleteFunc(stored.Refunds, rowformat.StoredRefund.IsBound) {
-				hasUnboundRefund = true
 				if counter := c.records[string(refund.Counter)]; stored.GetLowestDeadline() <= counter.Deadline && !sharesStart(stored.Provisional, counter.Provisional) {
 					earlierHolds[string(refund.Counter)] = append(earlierHolds[string(refund.Counter)], hold)
 				}
@@ -52,7 +50,7 @@ func (c *endedCounters) findRefunded(rows RowReader, index rowformat.RowScanner,
 		rowCount++
 		return rowCount <= maxRefundSearchRows
 	})
-	return earlierHolds, rowCount <= maxRefundSearchRows || !hasUnboundRefund
+	return earlierHolds, rowCount <= maxRefundSearchRows
 }
 
 func sharesStart(p, other rowformat.ProvisionalDeadline) bool {
