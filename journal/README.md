@@ -22,6 +22,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Client connections: pipelining, memory bounds and CPU](design/client-connections.md)
 - [A holdover for each node](design/clock-holdover.md)
 - [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
+- [A cluster time that follows no fast slew](design/clock-slews.md)
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
 - [The command executor: payloads and working copies](design/command-executor.md)

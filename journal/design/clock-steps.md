@@ -58,7 +58,7 @@ A check that a sampled peer has the same acceptance survived its mutation becaus
 Let a majority of the machines be off at once, and start with clocks that show two hours more. Either two hours have passed, or the clocks have stepped. The disks and
 messages are equal. A running minority does not help, since in the first run its machines may have been frozen. Holds must end in the first run, so they end early in the second.
 
-A slew changes the boot clock's rate too, so it is not seen either.
+A slew changes the boot clock's rate too, but [the raw clock shows it](clock-slews.md).
 
 ## Replaced tests
 

@@ -33,6 +33,8 @@ A token with a retention of 60 s lasted 61.7 s across two accepted steps. I ran 
 
 ## Limits
 
+[The slew](../design/clock-slews.md) and [the 16 sequences](../bugs/cluster-time-jumps-after-reboots.md) were fixed later.
+
 - "No node can tell a slew" was false. Linux has `CLOCK_MONOTONIC_RAW`, which no daemon adjusts. And chrony by default steps only at its start, and later slews by up to a twelfth, so this is the usual form of a faulty server.
   A fix needs a holdover that follows agreements only within a rate budget, and a raw reading in place of Go's monotonic one on the hot path. It is not built. The manual now has the daemon's settings, and there is an expected-failure test.
 - "Within about 2 s" omitted that a step is stored only while f+1 stepped sites talk. Corrected.
