@@ -210,6 +210,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
 - [A hold lasted two round trips too long, or took two to commit](bugs/hold-lasts-two-round-trips-too-long.md)
 - [Two clock faults that still end holds early](bugs/holds-end-early-after-clock-faults.md)
+- [The cluster time jumped ahead after most sites rebooted](bugs/cluster-time-jumps-after-reboots.md)
 - [A hung disk stalled an import for 38 s](bugs/hung-disk-stalls-transfer.md)
 - [A node whose disk hung could not be replaced](bugs/hung-node-cannot-be-replaced.md)
 - [An idle cluster answered `-OVERLOADED` after a fault](bugs/idle-cluster-answers-overloaded.md)

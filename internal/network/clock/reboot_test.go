@@ -26,10 +26,11 @@ func TestDifferentBoundsCloseTheIntervalOfAnyMajority(t *testing.T) {
 		s.stopNodes(allNodes...)
 		for id := range s.nodes {
 			s.nodes[id].storedBound = initialWall.Add(-time.Duration(id) * boundSaveInterval / siteCount)
+			s.nodes[id].wallSkew = time.Duration(id)*time.Minute - largeSkew
 		}
-		s.stepWallClocks(-largeSkew, siteCount)
 		s.startNodes(allNodes[:runningCount]...)
 		s.runFor(2 * startDuration)
+		s.expectIntervals(2 * boundSaveInterval)
 		s.stepWallClocks(0, 0)
 		s.acceptTime()
 		s.expectUnixTime()
