@@ -112,7 +112,7 @@ var clockStepMutations = []mutation{
 		"network/clock.TestClusterTimeDoesNotJumpAheadUnderRandomReboots"},
 	{"rule S3: refuted clocks limit the upper end", "network/clock/reboot.go",
 		"return h.getNewest().boundLead != 0", "return false",
-		"network/clock.TestClusterTimeDoesNotJumpAheadUnderRandomReboots"},
+		"network/clock.TestNodeWithoutABoundDatesNothingByRefutedClocks"},
 	{"rule S3: a node takes a later holdover", "network/clock/reboot.go",
 		"if !hasLimit || ", "if true || ",
 		"network/clock.TestClusterTimeDoesNotJumpAheadUnderRandomReboots"},

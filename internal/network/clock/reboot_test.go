@@ -72,3 +72,19 @@ func TestWideHoldoverDoesNotSetAClockAhead(t *testing.T) {
 		t.Errorf("the compensated clock is %v ahead; expected at most %v", lead, agreementWidth)
 	}
 }
+
+func TestNodeWithoutABoundDatesNothingByRefutedClocks(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.isMajorityWrong = true
+	s.stopNodes(allNodes...)
+	s.nodes[3].storedBound = 0
+	s.stepWallClocks(-largeSkew, siteCount)
+	s.startAllNodes()
+	for range 2 * startDuration / simulatedStep {
+		s.runFor(simulatedStep)
+		if latest := s.nodes[3].readInterval(s.readClocks(3)).Latest; latest != 0 && latest < initialWall {
+			t.Fatalf("at %v the upper end is %v after the true time, and before every stored bound", s.now, s.getError(latest))
+		}
+	}
+	s.expectIntervals(2 * closingTime)
+}
