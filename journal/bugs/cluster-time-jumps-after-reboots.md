@@ -14,6 +14,9 @@ They are now `TestClusterTimeDoesNotJumpAheadUnderRandomReboots`, which passes w
 My first attempt fixed only the first and third causes, and left 10 failures in 1,000 sequences. A trace of each node's state showed the others.
 It also ignored a right clock whose sample did not cover the latest instant.
 
+Two mutations then survived, because a new rule also protects their tests. That of the wait for further sites now removes the new wait.
+That of clocks which disagree now has a test of the lower end, since the upper end is safe without a continuation.
+
 ## The arguments for what remains
 
 **"A step ahead across a reboot of f+1 machines cannot be seen"** was applied too widely. A bare majority with one reset clock has a closed interval by T8, but never agrees, so it has no holdover.

@@ -88,3 +88,10 @@ func TestNodeWithoutABoundDatesNothingByRefutedClocks(t *testing.T) {
 	}
 	s.expectIntervals(2 * closingTime)
 }
+
+// The simulation checks that each interval contains the true time. Three right clocks cannot close it.
+func TestRightClocksAreAwaitedBeforeARefutation(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.rebootAllNodes(0, func() { s.setWallSkews(largeSkew, largeSkew, largeSkew, -largeSkew) })
+	s.expectIntervals(largeSkew + closedMargin)
+}
