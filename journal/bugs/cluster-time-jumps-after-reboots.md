@@ -14,7 +14,7 @@ They are now `TestClusterTimeDoesNotJumpAheadUnderRandomReboots`, which passes w
 My first attempt fixed only the first and third causes, and left 10 failures in 1,000 sequences. A trace of each node's state showed the others.
 It also ignored a right clock whose sample did not cover the latest instant.
 
-Two mutations then survived, because a new rule also protects their tests. That of the wait for further sites now removes the new wait.
+Two mutations then survived, because a new rule also protects their tests. That of the wait for further sites now removes the new wait, so the older wait after a reset has none.
 That of clocks which disagree now has a test of the lower end, since the upper end is safe without a continuation.
 
 ## The arguments for what remains

@@ -92,6 +92,13 @@ func TestNodeWithoutABoundDatesNothingByRefutedClocks(t *testing.T) {
 // The simulation checks that each interval contains the true time. Three right clocks cannot close it.
 func TestRightClocksAreAwaitedBeforeARefutation(t *testing.T) {
 	s := newRunningSimulation(t)
-	s.rebootAllNodes(0, func() { s.setWallSkews(largeSkew, largeSkew, largeSkew, -largeSkew) })
+	s.stopNodes(allNodes...)
+	s.setWallSkews(largeSkew, largeSkew, largeSkew, -largeSkew)
+	s.startNodes(0, 1, 2)
+	s.runFor(startDuration)
+	s.startNodes(3)
+	s.runFor(disagreementTimeout / 2)
+	s.startNodes(4, 5, 6)
+	s.runFor(2 * startDuration)
 	s.expectIntervals(largeSkew + closedMargin)
 }
