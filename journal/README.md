@@ -58,6 +58,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The log's layout](design/log-layout.md)
 - [Small commands on long values](design/long-values.md)
 - [The Lua runtime is our own interpreter](design/lua-runtime.md)
+- [Scripts carry their source, and access only declared keys](design/eval.md)
 - [Small commands on many long values](design/many-long-values.md)
 - [A million keys expire or are deleted](design/mass-deletions.md)
 - [Changing the nodes of a running cluster](design/membership.md)
