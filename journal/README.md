@@ -21,10 +21,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Each checkpoint carries its slots, restore phase and time](design/checkpoint-summary.md)
 - [Client connections: pipelining, memory bounds and CPU](design/client-connections.md)
 - [A holdover for each node](design/clock-holdover.md)
-- [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
 - [A cluster time that follows no fast slew](design/clock-slews.md)
+- [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
+- [Collections as counted B+trees of rows](design/collections.md)
 - [The command executor: payloads and working copies](design/command-executor.md)
 - [A registry of commands, with typed replies](design/command-registry.md)
 - [Compaction under the full load](design/compaction-pacing.md)
@@ -36,6 +37,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One generator a site](design/distributed-benchmark.md)
 - [Draining a node](design/drain.md)
 - [Comparing with etcd on the same delays](design/etcd-comparison.md)
+- [Scripts carry their source, and access only declared keys](design/eval.md)
 - [Evicted rows, and the store's share of a booking](design/evicted-rows.md)
 - [An import that succeeds equals its source](design/exact-imports.md)
 - [Executing in batches, beside the loop](design/execution-batches.md)
@@ -58,7 +60,6 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The log's layout](design/log-layout.md)
 - [Small commands on long values](design/long-values.md)
 - [The Lua runtime is our own interpreter](design/lua-runtime.md)
-- [Scripts carry their source, and access only declared keys](design/eval.md)
 - [Small commands on many long values](design/many-long-values.md)
 - [A million keys expire or are deleted](design/mass-deletions.md)
 - [Changing the nodes of a running cluster](design/membership.md)
@@ -100,6 +101,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The deterministic simulator](design/simulator.md)
 - [Links that carry less than the load](design/slow-links.md)
 - [A slow replica stands by](design/slow-replica.md)
+- [RENAME, INCRBYFLOAT, KEYS, TIME, ROLE and WAIT](design/small-commands.md)
 - [Epochs under static cuts](design/static-cuts.md)
 - [The store and the overlay](design/store-and-overlay.md)
 - [The store with a full cache](design/store-steady-state.md)
@@ -121,17 +123,21 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
+- [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
+- [Review of EVAL](reviews/eval.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the promises](reviews/independent-check.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
+- [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
 - [Review of the rollback rules](reviews/review-of-rollback-rules.md)
 - [Review of the storage and execution changes](reviews/review-of-storage-changes.md)
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
+- [Review of the status page and the health](reviews/status-page-and-health.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
@@ -158,6 +164,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Cluster clients kept using a dead node](bugs/cluster-client-keeps-dead-node.md)
 - [Cluster clients stay with a silent node](bugs/cluster-client-keeps-silent-node.md)
 - [At shard addresses, a library sends one key's `ONCE` writes to different nodes](bugs/cluster-client-reorders-once.md)
+- [The cluster time jumped ahead after most sites rebooted](bugs/cluster-time-jumps-after-reboots.md)
 - [`reconfigure` and `trust-disk` never timed out](bugs/commands-never-time-out.md)
 - [Two different commands shared a token's reply](bugs/commands-share-token-reply.md)
 - [Two exports that appended to one file lost lines](bugs/concurrent-exports-lose-lines.md)
@@ -211,7 +218,6 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
 - [A hold lasted two round trips too long, or took two to commit](bugs/hold-lasts-two-round-trips-too-long.md)
 - [Two clock faults that still end holds early](bugs/holds-end-early-after-clock-faults.md)
-- [The cluster time jumped ahead after most sites rebooted](bugs/cluster-time-jumps-after-reboots.md)
 - [A hung disk stalled an import for 38 s](bugs/hung-disk-stalls-transfer.md)
 - [A node whose disk hung could not be replaced](bugs/hung-node-cannot-be-replaced.md)
 - [An idle cluster answered `-OVERLOADED` after a fault](bugs/idle-cluster-answers-overloaded.md)
@@ -344,6 +350,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Stale keys survived two interrupted imports](bugs/stale-keys-survive-two-interruptions.md)
 - [A `STALEGET` made the write before it fail](bugs/stale-read-refuses-returned-write.md)
 - [`STALEGET` exceeds its limit on age](bugs/staleget-exceeds-age-limit.md)
+- [A starved node answered after more than 4 s](bugs/stall-is-not-counted-toward-deadline.md)
 - [Two kinds of connection outlived their timeouts](bugs/stalled-connections-outlive-timeouts.md)
 - [A stalled partition fills its node's disk](bugs/stalled-partition-fills-the-disk.md)
 - [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)

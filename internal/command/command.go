@@ -61,6 +61,8 @@ type Operation struct {
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
 	Payload []byte
+	// scriptCost is the estimated part of GetCost for the steps of scripts. It is not coded.
+	scriptCost uint16
 	// Partition and Claims are set by the router. Claims has the slots that the operation accesses, at the
 	// versions at which Partition owns them. It is empty in a step of a slot migration.
 	Partition slotmap.PartitionID

@@ -90,6 +90,7 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 		return Operation{}, errReadKeyCount
 	}
 	compiled := program{instructions: []registry.Instruction{parsed}}
+	compiled.chargeScript(&parsed)
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
 	}
@@ -104,7 +105,7 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
 		ReturnsValues: returnsValues(&parsed), repeatedKeyCount: uint16(len(parsed.Words) - len(keys)),
-		isSingleSlot: isSingleSlot,
+		isSingleSlot: isSingleSlot, scriptCost: compiled.scriptCost,
 	}, nil
 }
 
@@ -133,6 +134,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
 	}
 	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
+	compiled.chargeScript(&parsed)
 	if len(parsed.Words) > 0 {
 		firstKey = parsed.Words[0]
 	} else if !hasToken {

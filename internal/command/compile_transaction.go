@@ -142,6 +142,7 @@ func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Op
 	} else if err != nil {
 		parsed = registry.NewLiteral(registry.EncodeError(err))
 	}
+	p.chargeScript(&parsed)
 	p.addInstruction(&parsed)
 	return nil
 }

@@ -17,7 +17,7 @@ func (o *Operation) GetCost() int {
 	if o.Kind == KindPartitionRead {
 		return partitionReadCost * (1 + len(o.Payload)/BytesPerCostUnit)
 	}
-	return max(len(o.Keys), 1) + len(o.Payload)/BytesPerCostUnit
+	return max(len(o.Keys), 1) + len(o.Payload)/BytesPerCostUnit + int(o.scriptCost)
 }
 
 // EstimateReplyBytes returns the length of the long values in the reply to the operation.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/command/script"
@@ -19,6 +20,9 @@ type cachedScript struct {
 	compiled *script.Script
 	// hasTokenLiteral is set if source matches tokenLiteralPattern.
 	hasTokenLiteral bool
+	// cost is set by recordSteps, and valid if hasCost.
+	cost    atomic.Int32
+	hasCost atomic.Bool
 }
 
 // ScriptCache holds compiled scripts, and evicts them in insertion order. It is safe for concurrent use.
@@ -56,7 +60,7 @@ func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ERR %s", lineBreakReplacer.Replace(err.Error()))
 	}
-	cached = &cachedScript{bytes.Clone(source), compiled, tokenLiteralPattern.Match(source)}
+	cached = &cachedScript{source: bytes.Clone(source), compiled: compiled, hasTokenLiteral: tokenLiteralPattern.Match(source)}
 	c.insertScript(cached)
 	return cached, nil
 }

@@ -31,7 +31,7 @@ var (
 	oversizedCallReply = registry.EncodeError(errReplySize)
 )
 
-// executedScripts only saves the executor a compilation. No result depends on its content.
+// executedScripts saves the executor a compilation, and holds the costs of scripts. No result depends on its content.
 var executedScripts ScriptCache
 
 // scriptTotals is the state of all scripts of one program.
@@ -58,7 +58,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	if x.scripts.abortError != nil {
 		return x.scripts.abortError
 	}
-	compiled, err := executedScripts.LoadScript(arguments[1])
+	cached, err := executedScripts.loadEntry(arguments[1])
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,9 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	reply, err := x.runScript(compiled, keys, scriptArguments)
+	earlierSteps := x.scripts.usage.Steps
+	reply, err := x.runScript(cached.compiled, keys, scriptArguments)
+	cached.recordSteps(x.scripts.usage.Steps - earlierSteps)
 	switch {
 	case err == nil:
 		x.reply.BulkBytes += len(reply)

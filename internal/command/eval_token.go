@@ -34,11 +34,12 @@ type emptyState struct{ State }
 
 func (emptyState) Get([]byte) ([]byte, bool) { return nil, false }
 
-// tokenProbe is the script.Host of findScriptToken.
+// tokenProbe is the script.Host of probeScript.
 type tokenProbe struct {
 	*scriptHost
-	token    registry.Token
-	hasToken bool
+	token     registry.Token
+	hasToken  bool
+	stepCount int
 }
 
 // findScriptToken returns the token that the script of a valid EVAL names if all keys are absent.
@@ -47,15 +48,22 @@ func findScriptToken(arguments [][]byte, scripts *ScriptCache) (token registry.T
 	if err != nil || !cached.hasTokenLiteral {
 		return token, false
 	}
+	probe, _ := probeScript(cached.compiled, arguments) // Execution reports any error.
+	return probe.token, probe.hasToken
+}
+
+// probeScript runs the script of a valid EVAL on absent keys, up to its TOKEN call or its first write.
+func probeScript(compiled *script.Script, arguments [][]byte) (*tokenProbe, error) {
 	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost)}
 	defer scriptHostPool.Put(probe.scriptHost)
 	probe.isReadOnly = false
 	keys, scriptArguments, _ := splitCallKeys(arguments)
-	_, _ = probe.runner.RunScript(nil, cached.compiled, &script.Invocation{ // Execution reports any error.
+	_, err := probe.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: scriptArguments, Host: &probe,
 		Limits: script.Limits{Steps: maxProbeSteps, MemoryBytes: maxScriptMemoryBytes, CallDepth: maxScriptCallDepth},
 	})
-	return probe.token, probe.hasToken
+	probe.stepCount = probe.runner.GetUsage().Steps
+	return &probe, err
 }
 
 // CallCommand implements script.Host.

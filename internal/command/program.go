@@ -51,6 +51,8 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
+	// scriptCost is set by chargeScript.
+	scriptCost uint16
 
 	hasTable bool
 	table    keyTable
@@ -324,7 +326,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	for counter := range p.iterateUnlistedCounters() {
 		keys = append(keys, order.HashKey(counter))
 	}
-	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
+	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload(), scriptCost: p.scriptCost}
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
