@@ -127,6 +127,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
+- [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
