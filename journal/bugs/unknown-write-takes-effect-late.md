@@ -37,6 +37,20 @@ A request that starts 20 ms before its deadline, 100 ms from its delegate, does.
 
 What remains depends on clocks. A frozen machine does not see a lease or a deadline end, and a protocol clock that is ahead of another site's orders its writes later by that much.
 
+## A lease does not bound a timestamp
+
+Answering at the end of a last hop's lease was wrong. The lease bounds the start of an attempt, but only the deadline bounds its timestamp.
+`router.TestLastAttemptOfUnknownWritePrecedesLaterWrite` runs real routers with a model of the replica's rule. With an offset and retry lead of 300 ms, the lost write's
+timestamp was 55 ms after that of the client's next, acknowledged write. With 2.4 s it was 2,045 ms after it, and with none it was before it.
+
+| Option | Cost |
+| --- | --- |
+| Compare the timestamp with the lease | No retry on long links, where the lead exceeds a lease of 0.8 s |
+| Wait for the lease and the greatest lead | That lead is eight times the first, and a delegate's timestamp is still bounded only by the deadline |
+| Wait for the deadline on every route (built) | After a crash, a connection with a lost write waits 3.1 s instead of about 1 s |
+
+Six router tests expected the reply at the end of the lease. They now require it at the first tick from the deadline on.
+
 ## Why the rest has no fix
 
 Assume that a write commits in one round trip, that a node answers in bounded time, and that no result depends on a minority's clocks.

@@ -18,7 +18,7 @@ Neither build refused a write, and no connection got more than about one `-UNKNO
 
 **Open, by reading only.** `assignRequest` and a delegate compare a timestamp with the deadline, but a last hop's `-UNKNOWN` leaves at the end of its lease.
 An attempt that starts just before that can be ordered after a later write. Comparing with the lease would stop retries on long links, and waiting for
-the deadline would cost 3.1 s after each crash. `docs/safety.md` now states the limit. It has no test.
+the deadline would cost 3.1 s after each crash. It was then [reproduced and fixed](../bugs/unknown-write-takes-effect-late.md#a-lease-does-not-bound-a-timestamp), so the table's one-hop times are outdated.
 
 ## Disks
 

@@ -37,6 +37,15 @@ func (s *simulation) expectOutcome(actual *call, expectedReply []byte, timeout t
 	}
 }
 
+// expectUnknownAtDeadline checks that a write gets ReplyUnknown at the first tick from its deadline on.
+func (s *simulation) expectUnknownAtDeadline(write *call, expectedReplicas ...config.NodeID) {
+	s.t.Helper()
+	s.expectOutcome(write, ReplyUnknown.Data, RequestTimeout+tickInterval, expectedReplicas...)
+	if latency := write.replyTime - write.submitTime; latency < RequestTimeout {
+		s.t.Fatalf("write %q got -UNKNOWN after %v; expected at least %v", write.operation.Payload, latency, RequestTimeout)
+	}
+}
+
 func TestRoutePrefersOwnSiteThenNearestServingSite(t *testing.T) {
 	s := newSimulation(t)
 	for _, test := range []struct{ stopped, expected config.NodeID }{{0, 1}, {1, 5}, {5, 3}, {3, 1}} {
@@ -75,7 +84,7 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
 	s.expectOutcome(unsentWrite, nil, 300*time.Millisecond, 5) // It does not wait for the lease.
-	s.expectOutcome(write, ReplyUnknown.Data, time.Second, 1)
+	s.expectUnknownAtDeadline(write, 1)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
@@ -85,7 +94,7 @@ func TestUnknownWriteBlocksItsKeyUntilTheConnectionReleasesIt(t *testing.T) {
 	write := s.submitWrite(1)
 	s.runFor(2 * simulatedStep)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(write, ReplyUnknown.Data, time.Second, 1)
+	s.expectUnknownAtDeadline(write, 1)
 	s.expectOutcome(s.submitWrite(2), nil, time.Second, 5)
 	s.connection.ReleaseKeys(0, func() bool { return true })
 	s.expectOutcome(s.submitRead(1), replyBehindUnknown.Data, time.Second)
@@ -102,9 +111,9 @@ func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	s.runFor(350 * time.Millisecond)
 	sameKey, otherKey := s.submitWrite(1), s.submitWrite(2)
 	s.expectOutcome(s.submitOperation(s.nodes[0], 2, command.KindWrite, 1), nil, 300*time.Millisecond, 5)
-	s.expectOutcome(abandoned, ReplyUnknown.Data, time.Second)
 	s.expectOutcome(sameKey, replyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherKey, nil, time.Second, 5)
+	s.expectUnknownAtDeadline(abandoned)
 	s.nodes[1].isPaused = false
 	s.runFor(time.Second)
 	s.expectOutcome(abandoned, ReplyUnknown.Data, 0)
@@ -120,9 +129,7 @@ func TestOneWayCutInEitherDirectionMovesTheRoute(t *testing.T) {
 		sameKey := s.submitWrite(1)
 		s.expectOutcome(s.submitWrite(2), nil, 1200*time.Millisecond, 5)
 		s.expectOutcome(sameKey, replyBehindUnknown.Data, 0)
-		if !bytes.Equal(lost.reply, ReplyUnknown.Data) {
-			t.Errorf("cut %v: reply is %q; expected %q", direction, lost.reply, ReplyUnknown.Data)
-		}
+		s.expectUnknownAtDeadline(lost, lost.replicas...)
 	}
 }
 
@@ -132,7 +139,7 @@ func TestRequestBehindLostMessageIsNotRun(t *testing.T) {
 	lost := s.submitWrite(1)
 	s.runFor(simulatedStep)
 	s.nodes[1].inbound[0].isCut = false
-	s.expectOutcome(s.submitWrite(1), ReplyUnknown.Data, time.Second)
+	s.expectUnknownAtDeadline(s.submitWrite(1))
 	s.expectOutcome(lost, ReplyUnknown.Data, 0)
 	s.runFor(4 * simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)

@@ -46,7 +46,7 @@ func TestWriteAtPausedNodeIsAbandonedFromItsUnknownReplyOn(t *testing.T) {
 	s.nodes[1].isPaused = true
 	s.runUntilUnknown(write)
 	s.nodes[1].isPaused = false
-	for ; s.now < write.submitTime+RequestTimeout; s.runFor(simulatedStep) {
+	for ; s.now < write.replyTime+RequestTimeout; s.runFor(simulatedStep) {
 		if !write.isAbandoned() {
 			t.Fatalf("the replica may propose the write %v after its -UNKNOWN", s.now-write.replyTime)
 		}
@@ -81,14 +81,14 @@ func TestUnknownWriteIsNotProposedAfterDisconnectionOfEitherHop(t *testing.T) {
 	}
 }
 
-func TestUnknownReplyWaitsOnlyForTheLeaseOfARemoteReplica(t *testing.T) {
+func TestUnknownReplyWaitsForTheDeadlineAtARemoteReplica(t *testing.T) {
 	s := newSimulation(t)
 	s.nodes[1].isServing, s.nodes[5].isSilent = false, true
 	s.runFor(time.Second)
 	write := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
 	s.runFor(tickInterval)
 	s.killNode(s.nodes[5])
-	s.expectOutcome(write, ReplyUnknown.Data, RequestTimeout/2, 5)
+	s.expectUnknownAtDeadline(write, 5)
 }
 
 // Each message takes longer than the measured round trip, which is zero inside a site.

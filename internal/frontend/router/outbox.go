@@ -32,9 +32,9 @@ func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
 	l.outstanding[r.number] = r
-	r.isLastHop = !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
+	isLastHop := !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
 	c.appendEntry(l, &entry{
-		number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline(), isLastHop: r.isLastHop,
+		number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline(), isLastHop: isLastHop,
 	})
 }
 

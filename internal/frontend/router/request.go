@@ -59,7 +59,6 @@ type request struct {
 	number       requestNumber
 	dispatchTime time.Duration // to its latest route
 	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
-	isLastHop    bool          // of its latest entry
 
 	flow *flow // nil once the request has left its flow
 	next *request

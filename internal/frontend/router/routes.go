@@ -41,7 +41,7 @@ func (c *core) selectRoute(f *flow) route {
 	c.lastRequestTime = c.now
 	ownSite := c.getOwnSiteRoute(partition)
 	if from := &f.firstWaiting.requester; from.link != nil && !from.mayPassOn {
-		// The sender relies on this node's lease. If it has another placement, passing the request on could also return it there.
+		// If the sender has another placement, passing the request on could return it there.
 		return route{local: ownSite.local}
 	}
 	c.useLink(ownSite.link)
