@@ -42,3 +42,9 @@ An unlimited search could outlast the sweep's watchdog of 2 s.
 **A backup and an export that span a step** keep every hold. Parts from after a step ahead are late by it, as documented. But one that also spanned `accept-time` succeeded, and 60 and 56 of its 200 holds were restored two hours early. It now fails.
 
 **`TestRestoredHoldIsRefundedAfterScanOmitsIt`** is as strict as before. Its proxy only hides the other nodes' addresses. The three expectations are unchanged, and a proxy that is never called still fails the test.
+
+## A second reading
+
+The first argument holds: no surviving clock has measured the outage. The second and third are open wrong answers, not impossibilities.
+Rule T8 stays for now, because deleting it stops expiry after a far more likely fault. A refusal that only `accept-time` lifts may serve both cases.
+The two changed mutations each break a rule that their tests check. The older wait after a reset still lacks one.
