@@ -32,6 +32,8 @@ A power-off here drops no unsynced write. Restore, import, TLS, clock faults of 
 | ab1755b | 3,803 | 254,314 | One false violation (2); 181 exports passed |
 | 761c331 | | | The search is void (4); the other checks passed |
 | 23fddd6 | 1,083 | 57,387 | Passed, with scripts |
+| c6a333c | 2,557 | 191,134 | No violation in 24 rounds; one search reached its limit (5) |
+| **dcca8df**, the last run | 1,634 | 86,313 | Passed, in 9 rounds |
 
 1. The checker dropped an unknown write whose `RESOLVE` said `aborted`. That write had recorded a failure, which a repeat rightly got.
 2. The model let a `SET` of an absent key with a past `PXAT` invalidate a `WATCH`. Redis 8.8 agrees with Onetrip that it does not.
@@ -39,6 +41,7 @@ A power-off here drops no unsynced write. Restore, import, TLS, clock faults of 
    In about 180 later exports read that way, a message split a line 23 times before its checksum, once after the first byte. That gives this cause a chance of about 5% in the earlier runs.
    With separate pipes no export lacked a key, and the export's code showed no cause.
 4. The checker's script took the name `TOKEN` from `ARGV`, and got an error. The name must be a literal, which the manual now says.
+5. The reply at which it stopped follows if three writes that were in flight when all sites stopped each ran once. The rest of that group's history is unchecked.
 
 Healthy sites sometimes got `-UNKNOWN`, `-NOQUORUM` or `-OVERLOADED` during a minority's faults, up to about 50 sampled replies in a round. One replica stood by for 60 s.
 The cores were shared, and timers were up to 150 ms late, so these runs do not show whether that happens with spare processors.
