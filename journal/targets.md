@@ -9,6 +9,7 @@ Pairs are mean / p99 in floors, on ring7. "Not measured" means that no work on t
 | Every reproduction of a loss or wrong answer passes | The five new scripts pass. All scripts: 115 of 119 at 05ef573. `upgrade_breaks_unfinished_restore` expects the deleted support for first-release restores. `documented_restart_procedures` needs a rollback. Two give no result, as before |
 | `test/promises -long` with seeds 21, 31 and a new one | 21 and 4409 pass at 23fddd6, and 31 at ab1755b. Seed 31 had failed once, on seven cores, with replies after 4.05 s; [that is only partly fixed](bugs/stall-is-not-counted-toward-deadline.md) |
 | No known loss or wrong answer | **Missed.** A rebooted majority without a right clock can end holds early, and [that is not impossible to prevent](bugs/cluster-time-jumps-after-reboots.md). Misrouted bare commands [can be reordered](reviews/clients-and-onetrip-exec.md) for two minutes after a slot moves |
+| The independent check after the last fix | [No confirmed violation](reviews/independent-check-new-commands.md) in 86,313 operations at dcca8df. It covers neither full load nor faults of most clocks |
 | Data, logs, backups and exports of three releases open whole | [They do](reviews/upgrades-imports-and-salvage.md), with up to 46,000 keys |
 
 ## Code, tests and manual
