@@ -24,10 +24,21 @@ A script counted as one small command, although it may run for milliseconds at e
 | Charge a high cost until the first run | Not built: it throttles for good a node that lacks the partition, and sources with inline values |
 | Charge the steps of the latest run in the process, and before that those of a probe on absent keys | Chosen. A script under 1,024 steps has the same admission cost as before |
 
-With the fix, pipelines of 600 such writes all got their error replies, and every concurrent `SET` succeeded, in at most 0.20 s and 0.56 s (one run each).
+With the fix, both pipelines of 1,000 got only their error replies, and every concurrent `SET` succeeded, in at most 0.33 s and 1.72 s (0.20 s and 0.56 s for 600; one run each).
+The fault run then held again, with 4,745 commits and 2,032 aborts.
 The price is one more cache lookup for each script, which was not timed. Reads are charged too: of 600 pipelined infinite `EVAL_RO`, 115 now got `-OVERLOADED`.
 
 ### What remains
 
 The cost is a prediction. The probe stops at the first write or `TOKEN`, and a script can become long after short runs, so one burst can still be admitted whole.
 A forwarded operation carries no script cost, so only its connection's limit counts it. A complete fix needs a step budget in the proposal, and a retry with a larger one.
+
+## Permissions
+
+A read-only user could not write through `EVAL`, `EVALSHA`, their read-only forms, `ONCE`, `TOKEN`, `MULTI` or `FCALL_RO`. That user may run `SCRIPT FLUSH`, after which clients reload their scripts.
+
+## Changed tests
+
+- `TestRefusedCommands` rightly lost the refusal of `EVAL`.
+- The test that every command has a benchmark scenario now covers scripts, so it is stricter.
+- `TestTableMatchesRedis` skipped the script commands as unsupported, and still skips them.
