@@ -26,6 +26,7 @@ var (
 	errScriptMemory      = registry.NewLimitError("script", maxScriptMemoryBytes, "bytes (16 MiB) of allocations")
 	errScriptWrittenSize = registry.NewLimitError("script", maxScriptWrittenBytes, "bytes (4 MiB) in the arguments of writes")
 	errScriptCommand     = errors.New("ERR Unknown Redis command called from script")
+	errScriptWriteFlag   = errors.New("ERR Can not execute a script with write flag using *_ro command.") //nolint:revive,staticcheck // the text of Redis
 	errScriptArity       = errors.New("ERR Wrong number of args calling Redis command from script")
 
 	oversizedCallReply = registry.EncodeError(errReplySize)
@@ -65,6 +66,9 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	keys, scriptArguments, err := splitCallKeys(arguments)
 	if err != nil {
 		return err
+	}
+	if cached.compiled.HasShebang && cached.compiled.Flags&script.FlagNoWrites == 0 && hasTrait(x.caller, registry.TraitReadOnly) {
+		return errScriptWriteFlag
 	}
 	earlierSteps := x.scripts.usage.Steps
 	reply, err := x.runScript(cached.compiled, keys, scriptArguments)

@@ -85,6 +85,9 @@ func TestEvalMatchesRedis(t *testing.T) {
 	} {
 		both.compareCommand(commandtest.SplitArguments(line))
 	}
+	for _, source := range []string{"#!lua\nreturn 1", "#!lua flags=allow-oom\nreturn 1", "#!lua flags=no-writes\nreturn 1"} {
+		both.compareCommand([][]byte{[]byte("EVAL_RO"), []byte(source), []byte("0")})
+	}
 	for range 5000 {
 		both.database.now = order.Timestamp(time.Now().UnixNano())
 		called := random.generateCommand(sharedTemplates)

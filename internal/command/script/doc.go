@@ -9,8 +9,8 @@
 //
 // # Differences from Redis 8.8
 //
-//   - pairs, cjson and cmsgpack visit the keys outside a table's array part in insertion order.
-//     The length of a table with holes is a border, but may be another one than in Redis.
+//   - pairs has another order for a library, and for a table that has a table or function as a key.
+//     After nil is assigned to a string key, the order in Redis depends on its garbage collector, and may differ.
 //   - Strings compare by bytes, whatever the locale. Every NaN is formatted as "-nan".
 //     The elementary functions may differ from those of a C library in the last bits.
 //   - tostring numbers tables and functions. os.clock, gcinfo and collectgarbage report the run's Usage.

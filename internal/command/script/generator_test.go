@@ -28,20 +28,26 @@ return {show(pcall(g, 8, 9)), show(a, b, c, t[1], t[2], t.x), log}`,
 	"name":       "a¦b¦c",
 	"digit":      "1¦2¦3¦4¦5¦6¦7¦8¦9",
 
-	"table": `local t, r = {«fields»}, {}
+	// No string key gets nil, since the layout in Redis would then depend on its garbage collector.
+	"table": `local t, r = «constructor», {}
 local function check()
   local keys = {}
   for k, v in pairs(t) do keys[#keys + 1] = show(k, v, t[k]) end
-  table.sort(keys)
-  r[#r + 1] = show(table.concat(keys, ' '), #t == 0 or t[#t] ~= nil, t[#t + 1])
+  r[#r + 1] = show(table.concat(keys, ' '), #t, cmsgpack.pack(t))
 end
 for round = 1, 3 do «update» «update» check() «update» «update» «update» check() end
 return r`,
+	"constructor": "{«fields»}¦{«fields»}¦{«fields», «fields», «fields», «fields», «fields»}¦{unpack({«fields»}, 1, «digit»)}¦{«pairs»}¦" +
+		"(function(...) return arg end)(«element», «element», «element»)¦cjson.decode(cjson.encode{«pairs»})¦cjson.decode('[1,2,3,4,5]')¦" +
+		`cmsgpack.unpack(cmsgpack.pack{«pairs»})¦cmsgpack.unpack(string.char(144 + «digit») .. cmsgpack.pack(unpack({«fields», «fields»}, 1, 9)))`,
+	"pairs":   "«name»«digit» = 1¦«name»«digit»_of_more_than_32_bytes_and_a_digit«digit» = 2, «pairs»¦«name» = 3, «pairs»¦«pairs», «pairs»",
 	"fields":  "«element»¦«element», «fields»¦«element», «fields»¦[«digit»] = «element», «fields»¦x = 1, «fields»",
 	"element": "«digit»¦«digit»¦nil¦false",
-	"key":     "i¦i¦i¦i * 2¦i / 2¦'k' .. i¦i * round % 11",
+	"key":     "i¦i¦i¦i * 2¦i / 2¦i * round % 11",
 	"update": "t[«digit»] = «element»¦for i = «digit», 1«digit» do t[«key»] = «element» end¦for i = 2«digit», «digit», -1 do t[«key»] = «element» end¦" +
-		"for k in pairs(t) do if (tonumber(k) or 0) % «digit» < 2 then t[k] = «element» end end",
+		"table.insert(t, «element»)¦table.insert(t, «digit», 1)¦table.remove(t, «digit»)¦t[true], t[false] = «element», «element»¦" +
+		"for k in pairs(t) do if (tonumber(k) or 0) % «digit» < 2 then t[k] = «element» or type(k) == 'string' or nil end end¦" +
+		"for i = «digit», 1«digit» do t['k' .. i] = «digit» end",
 
 	"syntax": "return show(loadstring([====[«tokens»]====], '=chunk'))",
 	"tokens": "«token»¦«token» «tokens»¦«token»«tokens»¦«statement» «tokens»¦a = «expression» «tokens»",

@@ -200,10 +200,7 @@ func (r *Runner) appendAggregate(buffer []byte, table *lua.Table, depth int) []b
 	if members := table.GetField(setName).AsTable(); members != nil {
 		return r.appendPairs(resp.AppendAnnotation(buffer, resp.AnnotationSet), members, false, depth)
 	}
-	length := 0
-	for !r.machine.GetElement(table, length+1).IsNil() {
-		length++
-	}
+	length := r.machine.CountLeadingElements(table)
 	buffer = resp.AppendArrayHeader(buffer, length)
 	for index := range length {
 		buffer = r.appendReply(buffer, r.machine.GetElement(table, index+1), depth)

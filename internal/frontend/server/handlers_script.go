@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
@@ -34,6 +35,9 @@ func (c *connection) handleScriptExists(arguments [][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleScriptFlush(arguments [][]byte) ([]byte, error) {
+	if c.getRole() < config.RoleReadWrite {
+		return nil, c.newPermissionError("script|flush")
+	}
 	if len(arguments) > 3 || len(arguments) == 3 && !isKeyword(arguments[2], "sync") && !isKeyword(arguments[2], "async") {
 		return nil, errors.New("ERR SCRIPT FLUSH only support SYNC|ASYNC option") // the text of Redis
 	}

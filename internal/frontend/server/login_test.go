@@ -73,6 +73,7 @@ func TestEveryCommandRequiresItsRole(t *testing.T) {
 		}
 	}
 	reader.runScript("ONCE token SET key 1 => NOPERM...", "MULTI => OK", "GET key => QUEUED", "EXEC => [nil]", "DBSIZE => 0")
+	reader.runScript("SCRIPT FLUSH => NOPERM User reader has no permissions to run the 'script|flush' command")
 	reader.runScript("WATCH key => NOPERM User reader has no permissions to run the 'watch' command")
 }
 

@@ -255,7 +255,7 @@ func getType(m *lua.Machine, arguments lua.Arguments) {
 func unpackTable(m *lua.Machine, arguments lua.Arguments) {
 	table := m.RequireTable(arguments, 0)
 	first := lua.GetOptional(m.RequireInt32, arguments, 1, 1)
-	last := lua.GetOptional(m.RequireInt32, arguments, 2, table.GetLength())
+	last := lua.GetOptional(m.RequireInt32, arguments, 2, m.GetLength(table))
 	if last-first+1+len(arguments) > maxResultCount {
 		m.RaiseErrorf("too many results to unpack")
 	}

@@ -88,7 +88,7 @@ func (e *jsonEncoder) encodeTable(table *lua.Table, depth int) {
 	}
 	m.EnterRecursion()
 	if m.GetMetatable(lua.MakeTable(table)).GetField(arrayMarkerName).IsTrue() {
-		e.encodeArray(table, table.GetLength(), depth)
+		e.encodeArray(table, e.machine.GetLength(table), depth)
 	} else if length := e.measureArray(table); length > 0 {
 		e.encodeArray(table, length, depth)
 	} else {

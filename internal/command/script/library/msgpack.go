@@ -122,20 +122,20 @@ func (e *messageEncoder) encodeInteger(value int64) {
 }
 
 func (e *messageEncoder) encodeTable(table *lua.Table, depth int) {
-	pairCount, isArray := 0, true
+	pairCount := 0
 	for cursor := (lua.Cursor{}); e.machine.AdvanceCursor(table, &cursor); {
 		pairCount++
-		isArray = isArray && cursor.Key == lua.MakeInteger(pairCount)
 	}
-	if isArray {
+	if e.machine.CountLeadingElements(table) == pairCount {
 		e.appendLength(pairCount, 15, codeFixArray, codeArray16)
-	} else {
-		e.appendLength(pairCount, 15, codeFixMap, codeMap16)
-	}
-	for cursor := (lua.Cursor{}); e.machine.AdvanceCursor(table, &cursor); {
-		if !isArray {
-			e.encodeValue(cursor.Key, depth)
+		for index := range pairCount {
+			e.encodeValue(e.machine.GetElement(table, index+1), depth)
 		}
+		return
+	}
+	e.appendLength(pairCount, 15, codeFixMap, codeMap16)
+	for cursor := (lua.Cursor{}); e.machine.AdvanceCursor(table, &cursor); {
+		e.encodeValue(cursor.Key, depth)
 		e.encodeValue(cursor.Value, depth)
 	}
 }

@@ -20,7 +20,7 @@ func concatenateElements(m *lua.Machine, arguments lua.Arguments) {
 	separator := lua.GetOptional(m.RequireString, arguments, 1, "")
 	table := m.RequireTable(arguments, 0)
 	first := lua.GetOptional(m.RequireInt32, arguments, 2, 1)
-	last := lua.GetOptional(m.RequireInt32, arguments, 3, table.GetLength())
+	last := lua.GetOptional(m.RequireInt32, arguments, 3, m.GetLength(table))
 	result := m.NewBuilder()
 	for index := first; index <= last; index++ {
 		element := m.GetElement(table, index)
@@ -48,7 +48,7 @@ func visitPairs(m *lua.Machine, arguments lua.Arguments) {
 
 func visitElements(m *lua.Machine, arguments lua.Arguments) {
 	table, visitor := m.RequireTable(arguments, 0), m.RequireKind(arguments, 1, lua.KindFunction)
-	for offset := range table.GetLength() {
+	for offset := range m.GetLength(table) {
 		if result := m.CallFunction(visitor, lua.MakeInteger(offset+1), m.GetElement(table, offset+1)); !result.IsNil() {
 			m.PushValue(result)
 			return
@@ -57,7 +57,7 @@ func visitElements(m *lua.Machine, arguments lua.Arguments) {
 }
 
 func getTableLength(m *lua.Machine, arguments lua.Arguments) {
-	m.PushValue(lua.MakeInteger(m.RequireTable(arguments, 0).GetLength()))
+	m.PushValue(lua.MakeInteger(m.GetLength(m.RequireTable(arguments, 0))))
 }
 
 func rejectSetLength(m *lua.Machine, arguments lua.Arguments) {
@@ -67,13 +67,14 @@ func rejectSetLength(m *lua.Machine, arguments lua.Arguments) {
 
 func insertElement(m *lua.Machine, arguments lua.Arguments) {
 	table := m.RequireTable(arguments, 0)
-	position := table.GetLength() + 1
+	length := m.GetLength(table)
+	position := length + 1
 	if len(arguments) == 3 {
 		position = m.RequireInt32(arguments, 1)
 	} else if len(arguments) != 2 {
 		m.RaiseErrorf("wrong number of arguments to 'insert'")
 	}
-	for index := table.GetLength(); index >= position; index-- {
+	for index := length; index >= position; index-- {
 		m.SetElement(table, index+1, m.GetElement(table, index))
 	}
 	m.SetElement(table, position, arguments[len(arguments)-1])
@@ -81,7 +82,7 @@ func insertElement(m *lua.Machine, arguments lua.Arguments) {
 
 func removeElement(m *lua.Machine, arguments lua.Arguments) {
 	table := m.RequireTable(arguments, 0)
-	length := table.GetLength()
+	length := m.GetLength(table)
 	position := lua.GetOptional(m.RequireInt32, arguments, 1, length)
 	if position < 1 || position > length {
 		return
@@ -115,7 +116,7 @@ func sortTable(m *lua.Machine, arguments lua.Arguments) {
 	if !s.comparator.IsNil() {
 		m.RequireKind(arguments, 1, lua.KindFunction)
 	}
-	s.sortRange(1, s.table.GetLength())
+	s.sortRange(1, m.GetLength(s.table))
 }
 
 func (s *sorter) getElement(index int) lua.Value { return s.machine.GetElement(s.table, index) }

@@ -188,7 +188,7 @@ func (c *compiler) compileUnary(node *syntax.Unary) expression {
 	return func(m *Machine) Value {
 		value := operand(m)
 		if table := value.AsTable(); table != nil {
-			return MakeInteger(table.GetLength())
+			return MakeInteger(m.GetLength(table))
 		}
 		if !value.IsString() {
 			m.raiseTypeError(at, "get length of", value, 0)
@@ -287,8 +287,9 @@ func (c *compiler) compileConstructor(node *syntax.Constructor) expression {
 			fields = append(fields, compiledField{positional: c.compileExpression(field.Value)})
 		}
 	}
+	arrayCapacity := roundCapacity(len(fields) - keyedCount)
 	return func(m *Machine) Value {
-		table, start := m.NewTable(0, keyedCount), m.top
+		table, start := m.NewTable(arrayCapacity, keyedCount), m.top
 		for _, field := range fields {
 			if field.keyed == nil {
 				m.PushValue(field.positional(m))

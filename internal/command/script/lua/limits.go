@@ -42,14 +42,15 @@ const (
 	// maxStackSize limits the number of values on the stack at a call.
 	maxStackSize = 250_000
 
-	bytesPerStep     = 32 // of copying, comparing and hashing
-	callSteps        = 3
-	hashSteps        = 3 // for an access to the hash part of a table, other than a read with a constant name
-	metamethodSteps  = 4
-	formatSteps      = 12 // for converting a number to text
-	errorSteps       = 200
-	unwindSteps      = 16 // for each unit of nesting that an error unwinds
-	sourceByteMemory = 200
+	bytesPerStep       = 32 // of copying and comparing
+	hashedBytesPerStep = 8
+	callSteps          = 3
+	hashSteps          = 3 // for an access to the hash part of a table, other than a read with a constant name
+	metamethodSteps    = 4
+	formatSteps        = 12 // for converting a number to text
+	errorSteps         = 200
+	unwindSteps        = 16 // for each unit of nesting that an error unwinds
+	sourceByteMemory   = 200
 
 	valueMemory    = 16
 	entryMemory    = 48

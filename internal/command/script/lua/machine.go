@@ -154,10 +154,14 @@ func (m *Machine) padStack(size int) {
 	}
 }
 
-// formatObject returns the text of a table or a function. Objects are numbered in the order of their first
-// conversion within the run, because addresses differ between replicas.
+// formatObject returns the text of a table or a function.
 func (m *Machine) formatObject(object Value) Value {
 	m.ChargeSteps(4 * formatSteps)
+	return m.CopyString(fmt.Sprintf("%s: 0x%012x", object.GetKind(), m.getObjectID(object)))
+}
+
+// getObjectID numbers objects in the order of the run's calls, because addresses differ between replicas.
+func (m *Machine) getObjectID(object Value) int {
 	id, exists := m.objectIDs[object]
 	if !exists {
 		m.ChargeMemory(entryMemory)
@@ -167,5 +171,5 @@ func (m *Machine) formatObject(object Value) Value {
 		id = len(m.objectIDs) + 1
 		m.objectIDs[object] = id
 	}
-	return m.CopyString(fmt.Sprintf("%s: 0x%012x", object.GetKind(), id))
+	return id
 }

@@ -1,121 +1,80 @@
 package lua
 
 import (
-	"hash/maphash"
 	"math"
 	"math/bits"
 
 	"github.com/vurelia/onetrip/internal/command/script/number"
 )
 
-// Table is a Lua table. Traversal visits the array part, and then the hash part in insertion order, so neither the
-// order nor any charge depends on a hash value.
-//
-// Invariants: the last element of array is not nil, and entries has no key from 1 to len(array)+1.
-// Therefore len(array) is a border.
+// Table is a Lua table. Its two parts have the sizes that they have in Redis, and each key has the same index.
+// Scripts can observe both: in the length of a table that contains nil, and in the order of a traversal.
 type Table struct {
+	// array has the keys from 1 to len(array), including those whose value is nil.
 	array []Value
-	// entries is the hash part. A deleted entry keeps its key, with a nil value, until the next resize.
+	// entries is the hash part; see hash.go. Its length is zero or a power of two.
 	entries []entry
-	// buckets is an open-addressing index of entries, holding index+1. It is nil up to maxLinearEntries.
-	buckets   []uint32
+	// unusedEnd is above the index of every entry without a key.
+	unusedEnd int
 	metatable *Table
 	isFrozen  bool
 }
-
-type entry struct{ key, value Value }
-
-const (
-	maxLinearEntries = 8
-	minCapacity      = 4
-)
-
-// hashSeed is random, so that a script cannot construct colliding keys.
-var hashSeed = maphash.MakeSeed()
-
-func hashKey(key Value) uint64 {
-	if key.IsString() {
-		return maphash.String(hashSeed, key.AsString())
-	}
-	return maphash.Comparable(hashSeed, key)
-}
-
-// Name is a short string key with a precomputed hash.
-type Name struct {
-	key  Value
-	hash uint64
-}
-
-// NewName returns the Name for text.
-func NewName(text string) Name { return Name{MakeString(text), hashKey(MakeString(text))} }
 
 // NewTable returns an empty table with the given capacities of the array part and the hash part.
 func (m *Machine) NewTable(arrayCapacity, hashCapacity int) *Table {
 	m.ChargeMemory(tableMemory)
 	table := &m.tables.allocateSlice(1)[0]
-	if arrayCapacity > 0 {
-		m.resizeArray(table, arrayCapacity)
-	}
-	if hashCapacity > 0 {
-		m.resizeHash(table, hashCapacity)
-	}
+	m.resizeTable(table, arrayCapacity, hashCapacity)
 	return table
 }
 
-// GetLength returns the result of the # operator.
-func (t *Table) GetLength() int { return len(t.array) }
+// roundCapacity rounds the number of a constructor's fields up to four significant bits, as Lua's bytecode does.
+func roundCapacity(count int) int {
+	shift := max(bits.Len(uint(count))-4, 0)
+	return (count + 1<<shift - 1) >> shift << shift
+}
+
+// GetLength returns the result of the # operator: the border that a binary search finds.
+func (m *Machine) GetLength(table *Table) int {
+	present, absent := 0, len(table.array)
+	if absent == 0 || !table.array[absent-1].IsNil() {
+		for present, absent = absent, absent+1; !m.GetRaw(table, MakeInteger(absent)).IsNil(); {
+			if present, absent = absent, 2*absent; absent > math.MaxInt32 {
+				return m.CountLeadingElements(table)
+			}
+		}
+	}
+	for absent-present > 1 {
+		middle := (present + absent) / 2
+		if middle <= len(table.array) && table.array[middle-1].IsNil() || middle > len(table.array) && m.GetRaw(table, MakeInteger(middle)).IsNil() {
+			absent = middle
+		} else {
+			present = middle
+		}
+	}
+	return present
+}
+
+// CountLeadingElements returns the number of elements before the first nil.
+func (m *Machine) CountLeadingElements(table *Table) (count int) {
+	for !m.GetElement(table, count+1).IsNil() {
+		count++
+	}
+	return count
+}
 
 // SetMetatable sets or, with nil, removes the metatable, even of a read-only table.
 func (t *Table) SetMetatable(metatable *Table) { t.metatable = metatable }
 
 // GetField returns t[name] without metamethods. t may be nil.
 func (t *Table) GetField(name Name) Value {
-	if t != nil {
-		if index := t.findHashedEntry(name.key, name.hash); index >= 0 {
+	if t != nil && len(t.entries) > 0 {
+		if index, _ := t.searchChain(name.key, name.hash); index >= 0 {
 			return t.entries[index].value
 		}
 	}
 	return Nil
 }
-
-// findHashedEntry returns the index of key in entries, or -1. hash is unused if the table has no buckets.
-func (t *Table) findHashedEntry(key Value, hash uint64) int {
-	if t.buckets == nil {
-		for index := range t.entries {
-			if t.entries[index].key.isSameKey(key) {
-				return index
-			}
-		}
-		return -1
-	}
-	for mask := uint64(len(t.buckets) - 1); ; hash++ {
-		if index := int(t.buckets[hash&mask]) - 1; index < 0 || t.entries[index].key.isSameKey(key) {
-			return index
-		}
-	}
-}
-
-// normalizeKey maps -0 to 0.
-func normalizeKey(key Value) Value {
-	if key.IsNumber() && key.AsNumber() == 0 {
-		return MakeNumber(0)
-	}
-	return key
-}
-
-func (m *Machine) findEntry(table *Table, key Value) int {
-	if len(table.entries) == 0 || key.IsNil() {
-		return -1
-	}
-	m.chargeKey(key)
-	var hash uint64
-	if table.buckets != nil {
-		hash = hashKey(normalizeKey(key))
-	}
-	return table.findHashedEntry(normalizeKey(key), hash)
-}
-
-func (m *Machine) chargeKey(key Value) { m.ChargeSteps(hashSteps + len(key.AsString())/bytesPerStep) }
 
 // getArrayOffset returns key-1 for a positive integer key, and otherwise a value beyond any array.
 func getArrayOffset(key Value) uint64 {
@@ -175,109 +134,75 @@ func (m *Machine) checkAssignment(table *Table, key Value, at *site) {
 	}
 }
 
+// storeValue inserts an absent key even for a nil value.
 func (m *Machine) storeValue(table *Table, key, value Value) {
-	switch offset := getArrayOffset(key); {
-	case offset < uint64(len(table.array)):
+	if offset := getArrayOffset(key); offset < uint64(len(table.array)) {
 		table.array[offset] = value
-		table.trimArray()
-	case offset > uint64(len(table.array)):
-		m.storeEntry(table, key, value)
-	case !value.IsNil():
-		m.extendArray(table, value)
+	} else if !m.storeEntry(table, normalizeKey(key), value) {
+		m.rehashTable(table, key)
+		m.storeValue(table, key, value)
 	}
-}
-
-func (t *Table) trimArray() {
-	for len(t.array) > 0 && t.array[len(t.array)-1].IsNil() {
-		t.array = t.array[:len(t.array)-1]
-	}
-}
-
-// extendArray appends value unless it is nil, and then moves the consecutive keys out of the hash part.
-func (m *Machine) extendArray(table *Table, value Value) {
-	for ; !value.IsNil(); value = m.extractEntry(table, len(table.array)+1) {
-		if len(table.array) == cap(table.array) {
-			m.resizeArray(table, max(minCapacity, 2*len(table.array)))
-		}
-		table.array = append(table.array, value)
-	}
-}
-
-// extractEntry removes an integer key from the hash part, and returns its value.
-func (m *Machine) extractEntry(table *Table, key int) (value Value) {
-	if index := m.findEntry(table, MakeInteger(key)); index >= 0 {
-		value, table.entries[index] = table.entries[index].value, entry{}
-	}
-	return value
 }
 
 // storeList assigns values, which may include nil, to the keys from 1 on.
 func (m *Machine) storeList(table *Table, values []Value) {
-	if len(values) > cap(table.array) {
-		m.resizeArray(table, len(values))
-	}
-	for len(table.array) < len(values) {
-		table.array = append(table.array, Nil)
-		m.extractEntry(table, len(table.array))
+	if len(values) > len(table.array) {
+		m.resizeTable(table, len(values), len(table.entries))
 	}
 	copy(table.array, values)
-	m.extendArray(table, m.extractEntry(table, len(table.array)+1))
-	table.trimArray()
 }
 
-// resizeArray sets an exact capacity. The growth policy of Go's append must not influence a charge.
-func (m *Machine) resizeArray(table *Table, capacity int) {
-	m.ChargeMemory(capacity * valueMemory)
-	table.array = append(m.values.allocateSlice(capacity)[:0], table.array...)
-}
-
-func (m *Machine) storeEntry(table *Table, key, value Value) {
-	if index := m.findEntry(table, key); index >= 0 {
-		table.entries[index].value = value
-		return
-	}
-	if value.IsNil() {
-		return
-	}
-	if len(table.entries) == cap(table.entries) {
-		liveCount := 0
-		for _, existing := range table.entries {
-			if !existing.value.IsNil() {
-				liveCount++
-			}
-		}
-		m.resizeHash(table, max(minCapacity, 2*liveCount))
-	}
-	m.appendEntry(table, entry{normalizeKey(key), value})
-}
-
-func (m *Machine) resizeHash(table *Table, capacity int) {
-	m.ChargeMemory(capacity * entryMemory)
-	previous := table.entries
-	table.entries, table.buckets = m.entries.allocateSlice(capacity)[:0], nil
-	if capacity > maxLinearEntries {
-		table.buckets = make([]uint32, 1<<bits.Len(uint(2*capacity-1)))
-	}
-	for _, existing := range previous {
-		if !existing.value.IsNil() {
-			m.appendEntry(table, existing)
+// rehashTable resizes table for its pairs and addedKey. The length of the array part becomes the largest power of
+// two of which they use more than half.
+func (m *Machine) rehashTable(table *Table, addedKey Value) {
+	m.ChargeSteps(len(table.array) / 4)
+	var countsByBitLength [65]int32
+	countsByBitLength[bits.Len64(getArrayOffset(addedKey))]++
+	keyCount := 1
+	countKey := func(offset uint64, value Value) {
+		if !value.IsNil() {
+			countsByBitLength[bits.Len64(offset)]++
+			keyCount++
 		}
 	}
+	for offset, value := range table.array {
+		countKey(uint64(offset), value)
+	}
+	for index := range table.entries {
+		countKey(getArrayOffset(table.entries[index].key), table.entries[index].value)
+	}
+	arrayLength, arrayKeyCount := 0, 0
+	for bitLength, count := 0, 0; 1<<bitLength/2 < keyCount; bitLength++ {
+		if count += int(countsByBitLength[bitLength]); count > 1<<bitLength/2 {
+			arrayLength, arrayKeyCount = 1<<bitLength, count
+		}
+	}
+	m.resizeTable(table, arrayLength, keyCount-arrayKeyCount)
 }
 
-// appendEntry adds an entry with a new key. The hash part must have spare capacity.
-func (m *Machine) appendEntry(table *Table, added entry) {
-	m.chargeKey(added.key)
-	table.entries = append(table.entries, added)
-	if table.buckets == nil {
-		return
+func (m *Machine) resizeTable(table *Table, arrayLength, hashCapacity int) {
+	array, entries := table.array, table.entries
+	if arrayLength > len(array) {
+		m.ChargeMemory(arrayLength * valueMemory)
+		table.array = m.values.allocateSlice(arrayLength)
+		copy(table.array, array)
 	}
-	hash, mask := hashKey(added.key), uint64(len(table.buckets)-1)
-	// Reusing the bucket of an extracted entry keeps repeated insertions of one key from lengthening its probe sequence.
-	for table.buckets[hash&mask] != 0 && !table.entries[table.buckets[hash&mask]-1].key.IsNil() {
-		hash++
+	table.array, table.entries, table.unusedEnd = table.array[:arrayLength], nil, 0
+	if hashCapacity > 0 {
+		table.unusedEnd = 1 << bits.Len(uint(hashCapacity-1))
+		m.ChargeMemory(table.unusedEnd * entryMemory)
+		table.entries = m.entries.allocateSlice(table.unusedEnd)
 	}
-	table.buckets[hash&mask] = uint32(len(table.entries))
+	for offset := arrayLength; offset < len(array); offset++ {
+		if !array[offset].IsNil() {
+			m.storeValue(table, MakeInteger(offset+1), array[offset])
+		}
+	}
+	for index := len(entries) - 1; index >= 0; index-- {
+		if moved := &entries[index]; !moved.value.IsNil() {
+			m.storeValue(table, moved.key, moved.value)
+		}
+	}
 }
 
 // Cursor is a position in the traversal of a table. The zero Cursor precedes the first pair.
@@ -313,15 +238,12 @@ func (m *Machine) SeekCursor(table *Table, key Value) Cursor {
 	if key.IsNil() {
 		return Cursor{}
 	}
-	offset := getArrayOffset(key)
-	if offset >= uint64(len(table.array)) {
-		if index := m.findEntry(table, key); index >= 0 {
-			return Cursor{arrayOffset: len(table.array), entryIndex: index + 1}
-		}
+	if offset := getArrayOffset(key); offset < uint64(len(table.array)) {
+		return Cursor{arrayOffset: int(offset) + 1}
 	}
-	// The bound is the capacity, because deletions during the traversal may have shortened the array.
-	if offset >= uint64(cap(table.array)) {
+	index := m.findEntry(table, key)
+	if index < 0 {
 		m.raiseAt(nil, "invalid key to 'next'")
 	}
-	return Cursor{arrayOffset: int(offset) + 1}
+	return Cursor{arrayOffset: len(table.array), entryIndex: index + 1}
 }
