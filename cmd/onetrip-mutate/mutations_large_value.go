@@ -6,7 +6,7 @@ var largeValueMutations = []mutation{
 		"if !e.isLargeValueShared {", "if false {",
 		"storage/statemachine.TestLargeValueDoesNotAliasLookupBuffer"},
 	{"large value: a replaced value keeps the stored prefix", "command/entry_value.go",
-		"e.LargeValue, e.Value = nil, value", "e.Value = value",
+		"e.Type, e.LargeValue, e.Value = rowformat.TypeString, nil, value", "e.Value = value",
 		"storage/statemachine.TestLargeValuesBehaveAsWholeRows"},
 	{"large value: a change of the deadline copies the value", "command/large_value.go",
 		"e.isLargeValueShared = largeValue != nil", "e.isLargeValueShared = false",

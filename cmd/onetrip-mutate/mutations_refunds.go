@@ -21,7 +21,7 @@ var refundMutations = []mutation{
 		"Value: value, Tombstone: e.Tombstone, Incarnation: e.Incarnation", "Value: value, Tombstone: e.Tombstone",
 		"command.TestRefundReachesOnlyTheIncarnationOfItsCounter"},
 	{"rule T15: a transaction repeats an incarnation", "command/refund.go",
-		"x.incarnationCount++", "",
+		"x.nonceCount++", "",
 		"command.TestRefundReachesOnlyTheIncarnationOfItsCounter"},
 	{"rule T15: a refund is bound to an expired counter", "command/execute.go",
 		"x.applyExpiry(counter)", "_ = counter",

@@ -24,6 +24,9 @@ type entry struct {
 	isDirty         bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
 	isLargeValueShared bool
+	// tracked is the latest collection at this key, and handle the one that the running command has opened. Each may be nil.
+	tracked *trackedCollection
+	handle  *collectionHandle
 	// inlineRefunds saves the allocation of refunds for most keys.
 	inlineRefunds [2]rowformat.StoredRefund
 }
@@ -130,6 +133,9 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
 		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
 		e.isDirty = e.DelayLegacyDeadline(x.now.legacyDelay)
+		if e.Type != rowformat.TypeString && !x.isReading {
+			e.tracked = x.trackCollection(e, e.Type, e.Value)
+		}
 	}
 	return e
 }
@@ -178,8 +184,11 @@ func (x *executor) applyExpiry(e *entry) *entry {
 	return e
 }
 
-// commitEntries writes the modified entries and their rows of the expiry index.
+// commitEntries writes the modified entries, their rows of the expiry index, and the rows of their collections.
 func (x *executor) commitEntries() {
+	if len(x.collections.tracked) > 0 {
+		x.collections.commitChanges(x.state)
+	}
 	var keyCountDelta int64
 	for _, e := range x.entries.list {
 		if !e.isDirty {

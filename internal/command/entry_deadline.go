@@ -99,7 +99,7 @@ func (e *entry) RemoveDeadline() bool {
 	if !e.HasValue || e.Deadline == 0 && len(e.Refunds) == 0 {
 		return false
 	}
-	e.Record = rowformat.Record{HasValue: true, LargeValue: e.LargeValue, Value: e.Value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
+	e.Record = rowformat.Record{HasValue: true, Type: e.Type, LargeValue: e.LargeValue, Value: e.Value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
 	e.markModified()
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // A refund finds its counter by name, and a counter has no list of its refunds. See journal/design/small-commands.md.
@@ -27,6 +28,9 @@ func (e *entry) MoveTo(key registry.Key) error {
 	moved.Refunds, moved.Tombstone = slices.Clone(e.Refunds), destination.Tombstone
 	destination.Record = moved
 	destination.UpdateValue(bytes.Clone(e.LoadValue()))
+	if destination.Type = e.Type; e.Type != rowformat.TypeString {
+		destination.tracked, e.tracked.entry = e.tracked, destination
+	}
 	e.RemoveValue()
 	return nil
 }

@@ -54,7 +54,7 @@ func (e *entry) updateValue(value []byte) {
 		e.overwriteValue(value)
 		return
 	}
-	e.LargeValue, e.Value = nil, value
+	e.Type, e.LargeValue, e.Value = rowformat.TypeString, nil, value
 	e.markModified()
 }
 
@@ -77,6 +77,8 @@ func (e *entry) RemoveValue() {
 }
 
 func (e *entry) Exists() bool { return e.HasValue }
+
+func (e *entry) GetType() rowformat.ValueType { return e.Type }
 
 // LoadValue counts toward maxCopiedBytes. Its result has GetLength bytes even if the row is malformed, which fails the program.
 func (e *entry) LoadValue() []byte {

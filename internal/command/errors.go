@@ -10,7 +10,7 @@ var (
 	errRequestSize   = registry.NewLimitError("request", MaxRequestBytes, "bytes (4 MiB)")
 	errReplySize     = registry.NewLimitError("reply", registry.MaxReplyBytes, "bytes (4 MiB)")
 	errRewrittenSize = registry.NewLimitError("transaction", MaxRewrittenBytes, "bytes (16 MiB) of stored values that it extends or whose expiry it sets")
-	errCopiedSize    = registry.NewLimitError("transaction", maxCopiedBytes, "bytes (16 MiB) of values of which it reads or replaces a part, counting 16 KiB for each INCRBYFLOAT")
+	errCopiedSize    = registry.NewLimitError("transaction", maxCopiedBytes, "bytes (16 MiB) of values of which it reads or replaces a part and of pages of collections, counting 16 KiB for each INCRBYFLOAT")
 	errWriteKeyCount = registry.NewLimitError("write or transaction", MaxWriteKeys, "keys")
 	errReadKeyCount  = registry.NewLimitError("read", MaxReadKeys, "keys")
 	errCounterCount  = registry.NewLimitError("transaction", maxWriteCounters, "counters")

@@ -33,8 +33,8 @@ type executor struct {
 	hasClockChecks bool
 	// version is that of the payload's time bounds. Execute sets it if there are any.
 	version uint8
-	// incarnationCount counts the incarnations that assignIncarnation has created.
-	incarnationCount uint64
+	// nonceCount counts the calls of generateNonce.
+	nonceCount uint64
 	// isReading is set by Read, which modifies nothing, and without an invocation loads every key into one entry.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
@@ -54,7 +54,8 @@ type executor struct {
 	// failure is the error of the first row that could not be decoded.
 	failure error
 
-	entries entrySet
+	entries     entrySet
+	collections collectionState
 	// sortedDeclared is empty until the first call of isDeclared.
 	sortedDeclared []order.KeyHash
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
@@ -88,13 +89,14 @@ func (x *executor) returnToPool() {
 		x.decoded.clearProgram()
 	}
 	x.entries.clearEntries()
+	x.collections.discardChanges()
 	x.entries.nextKeyIndex = 0
 	x.reply = registry.Reply{Buffer: x.reply.Buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
-	x.version, x.incarnationCount = 0, 0
+	x.version, x.nonceCount = 0, 0
 	executorPool.Put(x)
 }
 
@@ -105,7 +107,8 @@ func (x *executor) returnToPool() {
 // If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
 // proposed again with them. Otherwise reply is the typed reply, or nil if needsReply is false.
 //
-// An error means that this binary does not implement all of payload. Nothing was changed, and the replica must stop.
+// An error means that this binary does not implement all of payload, or wraps ErrCorruptCollection.
+// Nothing was changed, and the replica must stop.
 func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash, err error) {
 	x, err := acquireExecutor(state, order.NewInstant(position.Timestamp), payload)
 	defer x.returnToPool()
@@ -134,6 +137,9 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		x.executeWithToken()
 	default:
 		x.executeProgram()
+	}
+	if x.hasCorruptCollection() {
+		return nil, nil, x.failure
 	}
 	if x.undeclared != nil && x.refundCount <= maxDueRefunds {
 		return nil, x.listUndeclaredKeys(), nil
@@ -165,6 +171,9 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 		if x.undeclared != nil || x.hasSeenExpired && !x.program.isSingle(registry.OpcodeStaleGet) {
 			return nil, false
 		}
+	}
+	if x.hasCorruptCollection() { // The proposal stops each replica that has the damage.
+		return nil, false
 	}
 	return x.copyReply(), true
 }
@@ -211,6 +220,7 @@ func (x *executor) executeProgram() (isApplied bool) {
 
 // discardEntries undoes every modification.
 func (x *executor) discardEntries() {
+	x.collections.discardChanges()
 	x.entries.clearEntries()
 	x.latestTombstone, x.refundCount = 0, 0
 }
@@ -302,9 +312,11 @@ func (x *executor) runInstruction(i *registry.Instruction) {
 	if x.now.hasPendingStep && i.HasOption(registry.OptionAbsolute) {
 		x.hasUnknownTime = true
 	}
-	if definition := &definitions[i.Opcode]; definition.RunKey != nil {
-		definition.RunKey(x.loadOnlyEntry(i), i, &x.reply)
-	} else {
+	if definition := &definitions[i.Opcode]; definition.RunKey == nil {
 		definition.Run(x, i)
+	} else if e := x.loadOnlyEntry(i); e.Type != rowformat.TypeString && needsString(i) {
+		x.reply.WriteError(registry.ErrWrongType)
+	} else {
+		definition.RunKey(e, i, &x.reply)
 	}
 }

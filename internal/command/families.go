@@ -31,7 +31,7 @@ func init() {
 		scanFamily, callFamily, newScriptFamily(), executorFamily,
 	}
 	var definitionCounts [registry.OpcodeCount]int
-	for _, family := range families {
+	for _, family := range append(families, listCollectionFamilies()...) {
 		for _, spec := range family.Commands {
 			if err := registerCommand(spec); err != nil {
 				panic(err)
@@ -73,11 +73,12 @@ func registerCommand(spec *registry.Spec) error {
 // executorFamily has the opcodes that belong to no command, or need the whole executor.
 var executorFamily = registry.Family{Opcodes: map[registry.Opcode]registry.Definition{
 	registry.OpcodeLiteral:           {WordCount: 1, Traits: registry.TraitReadOnly, Run: runLiteral},
-	registry.OpcodeLiteralByPresence: {WordCount: 3, RunKey: runLiteralByPresence},
+	registry.OpcodeLiteralByPresence: {WordCount: 3, Traits: registry.TraitStringKeys, RunKey: runLiteralByPresence},
 	registry.OpcodeInvoke:            {WordCount: 1, Traits: registry.TraitKeys | registry.TraitVariadic, Run: bindExecutor((*executor).runInvocation)},
 	registry.OpcodeTime:              {Traits: registry.TraitReadOnly, Run: bindExecutor((*executor).runTime)},
 	registry.OpcodeSweepTokens:       {WordCount: 1, Traits: registry.TraitInternal | registry.TraitStandalone | registry.TraitVariadic},
 	registry.OpcodeRaiseTokenBound:   {Traits: registry.TraitInternal | registry.TraitStandalone, Options: registry.OptionAmount},
+	registry.OpcodeSweepPages:        {WordCount: 2, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).runPageSweep)},
 	registry.OpcodeSweepKeys: {
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys | registry.TraitVariadic, Run: runKeySweep,
 		Options: registry.OptionAmount,

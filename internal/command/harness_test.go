@@ -33,6 +33,8 @@ func hashOwner(storageKey []byte) order.KeyHash {
 		return order.HashKey(slices.Concat([]byte("t"), storageKey[1:3], storageKey[7:]))
 	case 'b':
 		return order.GlobalKey
+	case 'g':
+		return order.HashKey(storageKey[19:])
 	case 'k':
 		return order.HashKey(storageKey[7:])
 	}
@@ -40,7 +42,7 @@ func hashOwner(storageKey []byte) order.KeyHash {
 }
 
 func (s *guardedState) checkDeclared(storageKey []byte) {
-	if !slices.Contains(s.declared, hashOwner(storageKey)) {
+	if storageKey[0] != 'p' && !slices.Contains(s.declared, hashOwner(storageKey)) { // A page is reached only through a declared row.
 		s.t.Fatalf("Execute accessed the undeclared row %q", storageKey)
 	}
 }

@@ -13,6 +13,11 @@ func hasTrait(i *registry.Instruction, traits registry.Trait) bool {
 	return definitions[i.Opcode].Traits&traits != 0 || i.Invocation != nil && i.Invocation.Spec.Traits&traits != 0
 }
 
+// needsString reports whether an instruction with one key fails if that holds a collection.
+func needsString(i *registry.Instruction) bool {
+	return hasTrait(i, registry.TraitStringKeys) || i.HasOption(registry.OptionReturnOld|registry.OptionIfEqual|registry.OptionIfNotEqual)
+}
+
 // iterateInstructionKeys yields the keys that the instruction accesses, duplicates included.
 func iterateInstructionKeys(i *registry.Instruction) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
@@ -86,6 +91,9 @@ func (p *program) serializeInstruction(c *codec.Coder, i *registry.Instruction) 
 	}
 	if i.HasOption(registry.OptionExpiry) {
 		codec.Signed(c, &i.Expiry, 0)
+	}
+	if i.HasOption(registry.OptionType) {
+		codec.Unsigned(c, &i.Type)
 	}
 }
 

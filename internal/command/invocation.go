@@ -69,16 +69,28 @@ func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
 }
 
 func (x *executor) runInvocation(i *registry.Instruction) {
-	err := errCopiedSize
+	err, replyLength, bulkBytes := errCopiedSize, len(x.reply.Buffer), x.reply.BulkBytes
 	if x.copiedBytes += i.Invocation.Spec.CostBytes; x.copiedBytes <= maxCopiedBytes {
-		outerCaller := x.caller
+		outerCaller, handleCount := x.caller, len(x.collections.handles)
 		x.caller = i
-		err = i.Invocation.Spec.Run(x, i.Invocation.Arguments)
+		if err = x.checkStringKeys(i); err == nil {
+			err = i.Invocation.Spec.Run(x, i.Invocation.Arguments)
+		}
+		x.collections.closeHandles(handleCount)
 		x.caller = outerCaller
 	}
 	if err != nil {
-		x.reply.WriteError(err)
+		x.reply.Buffer, x.reply.BulkBytes = x.reply.Buffer[:replyLength], bulkBytes
+		x.reply.WriteError(x.convertCollectionError(err))
 	}
+}
+
+// checkStringKeys applies TraitStringKeys to an invocation.
+func (x *executor) checkStringKeys(i *registry.Instruction) (err error) {
+	for index := 0; err == nil && index < len(i.Words) && hasTrait(i, registry.TraitStringKeys); index++ {
+		_, err = registry.LoadString(x, i.Words[index])
+	}
+	return err
 }
 
 // GetReply implements registry.Transaction.

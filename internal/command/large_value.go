@@ -54,7 +54,7 @@ func (x *executor) fetchRecord(e *entry) (isStored bool) {
 		x.failure, e.Record = cmp.Or(x.failure, err), rowformat.Record{}
 	} else if largeValue != nil {
 		e.LargeValue, e.Value = largeValue, nil
-	} else if x.largeValues != nil && len(e.Value) >= minLargeValueBytes {
+	} else if x.largeValues != nil && len(e.Value) >= minLargeValueBytes && e.Type == rowformat.TypeString {
 		e.LargeValue, e.Value = &rowformat.LargeValue{Suffix: e.Value}, nil
 	}
 	e.isLargeValueShared = largeValue != nil
@@ -120,14 +120,14 @@ func (x *executor) loadValue(e *entry) []byte {
 
 // hasEqualValue loads the value only if it is as long as operand, so the payload's size bounds the work.
 func (x *executor) hasEqualValue(e *entry, operand []byte) bool {
-	return e.HasValue && e.GetLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
+	return e.HasValue && e.Type == rowformat.TypeString && e.GetLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
 }
 
 // WriteValue replies with the value of e, or null. It loads no value that the reply would omit.
 func (e *entry) WriteValue() {
 	x := e.executor
 	switch {
-	case !e.HasValue:
+	case !e.HasValue || e.Type != rowformat.TypeString:
 		x.reply.WriteConstant(resp.Null)
 	case x.reply.IsDiscarding || x.reply.IsOversized():
 		x.reply.BulkBytes += e.GetLength()

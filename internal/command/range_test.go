@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-const copyError = "-ERR transaction exceeds the limit of 16777216 bytes (16 MiB) of values of which it reads or replaces a part, counting 16 KiB for each INCRBYFLOAT"
+const copyError = "-ERR transaction exceeds the limit of 16777216 bytes (16 MiB) of values of which it reads or replaces a part and of pages of collections, counting 16 KiB for each INCRBYFLOAT"
 
 func TestRanges(t *testing.T) {
 	runScripts(t, map[string]string{

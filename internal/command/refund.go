@@ -86,6 +86,9 @@ func (x *executor) bindCounter(i *registry.Instruction) (rowformat.Incarnation, 
 	} else if counter = x.loadCounter(i.Words[1], 0); counter == nil {
 		return 0, nil // Execute reports the undeclared key.
 	}
+	if counter.Type != rowformat.TypeString {
+		return 0, registry.ErrWrongType
+	}
 	value, _ := counter.GetInteger()
 	if _, isExact := integer.AddSaturating(value, i.Amount); !isExact {
 		return 0, registry.ErrOverflow
@@ -100,14 +103,19 @@ func (x *executor) bindCounter(i *registry.Instruction) (rowformat.Incarnation, 
 // unique only within one partition, and rows move between partitions and clusters. It invalidates no WATCH.
 func (x *executor) assignIncarnation(counter *entry) rowformat.Incarnation {
 	if counter.Incarnation == 0 {
-		var input [24]byte
-		for index, field := range [...]uint64{uint64(x.position.Epoch), uint64(x.position.Timestamp), x.incarnationCount} {
-			binary.LittleEndian.PutUint64(input[8*index:], field)
-		}
-		x.incarnationCount++
-		counter.Incarnation, counter.isDirty = max(rowformat.Incarnation(xxhash.Sum64(input[:])>>8), rowformat.PendingIncarnation+1), true
+		counter.Incarnation, counter.isDirty = max(rowformat.Incarnation(x.generateNonce()>>8), rowformat.PendingIncarnation+1), true
 	}
 	return counter.Incarnation
+}
+
+// generateNonce returns a hash of the position and of the number of earlier calls.
+func (x *executor) generateNonce() uint64 {
+	var input [24]byte
+	for index, field := range [...]uint64{uint64(x.position.Epoch), uint64(x.position.Timestamp), x.nonceCount} {
+		binary.LittleEndian.PutUint64(input[8*index:], field)
+	}
+	x.nonceCount++
+	return xxhash.Sum64(input[:])
 }
 
 // applyRefund adds r to its counter. An unbound refund applies as of refundTime; unless isImmediate, a counter that

@@ -71,10 +71,15 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 	if x.bindPendingRefunds(); x.undeclared != nil || x.failure != nil {
 		return false
 	}
+	if mode == RowModeCopy { // A slot migration copies and deletes the garbage rows and the pages itself.
+		x.collections.discardChanges()
+	}
 	x.commitEntries()
 	for row := range iterateRows(i, false) {
 		row = row.ShiftTimes(rowOffset)
-		if mode == RowModeCopy || !x.isBehindHorizon(row) {
+		if rowformat.IsCollectionKind(row.StorageKey[0]) {
+			x.writeRow(row)
+		} else if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)
@@ -146,6 +151,10 @@ func (x *executor) writeTokenRow(row rowformat.Row) {
 		stored, _ := x.getToken(row.StorageKey)
 		x.moveExpiryRow(row.StorageKey, stored.Deadline, written.Deadline)
 	}
+	x.writeRow(row)
+}
+
+func (x *executor) writeRow(row rowformat.Row) {
 	if len(row.Value) == 0 {
 		x.state.Delete(row.StorageKey)
 	} else {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/integer"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -41,7 +40,7 @@ var scanFamily = registry.Family{
 		},
 		registry.OpcodeScan: {
 			Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead),
-			Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionPattern | registry.OptionOtherType,
+			Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionPattern | registry.OptionType,
 		},
 	},
 }
@@ -88,7 +87,7 @@ func parseScan(_ *registry.Spec, arguments [][]byte) (registry.Instruction, erro
 			}
 			parsed.Options, parsed.Operand = parsed.Options|registry.OptionPattern, rest[1]
 		case registry.IsKeyword(rest[0], "type"):
-			parsed.Options = parsed.Options&^registry.OptionOtherType | codec.SelectFlag(!registry.IsKeyword(rest[1], "string"), registry.OptionOtherType)
+			parsed.Options, parsed.Type = parsed.Options|registry.OptionType, rowformat.ParseValueType(strings.ToLower(string(rest[1])))
 		default:
 			return parsed, registry.ErrSyntax
 		}
@@ -131,7 +130,7 @@ func (x *executor) runScan(i *registry.Instruction) {
 			return false
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.Operand))+len(encoded)/valueBytesPerScanCost
-		if x.hasLiveValue(encoded) && !i.HasOption(registry.OptionOtherType) &&
+		if valueType, isLive := x.decodeLiveType(encoded); isLive && (!i.HasOption(registry.OptionType) || valueType == i.Type) &&
 			(!i.HasOption(registry.OptionPattern) || matchPattern(i.Operand, key)) {
 			page.WriteBulk(key)
 			keyCount++
@@ -152,8 +151,13 @@ func (x *executor) runScan(i *registry.Instruction) {
 
 // hasLiveValue reports whether an encoded record has a value that has not expired. A malformed one fails the program.
 func (x *executor) hasLiveValue(encoded []byte) bool {
+	_, isLive := x.decodeLiveType(encoded)
+	return isLive
+}
+
+func (x *executor) decodeLiveType(encoded []byte) (valueType rowformat.ValueType, isLive bool) {
 	var stored rowformat.Record
 	x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded))
 	stored.DelayLegacyDeadline(x.now.legacyDelay)
-	return stored.HasValue && !stored.IsExpired(x.now.earliest)
+	return stored.Type, stored.HasValue && !stored.IsExpired(x.now.earliest)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -168,7 +167,7 @@ func ApplyTombstones(snapshot rowformat.RowScanner, legacyDelay time.Duration, k
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		snapshot.Scan(from, to, func(storageKey, value []byte) bool {
 			var stored rowformat.Record
-			mayChange := storageKey[0] == rowformat.RowRecord && (codec.HasVersion(value, rowformat.TombstoneRecordVersion) || codec.HasVersion(value, rowformat.IncarnationRecordVersion) || rowformat.Row{StorageKey: storageKey, Value: value}.HasRefunds())
+			mayChange := storageKey[0] == rowformat.RowRecord && (len(value) > 0 && value[0]>>4 >= rowformat.TombstoneRecordVersion || rowformat.Row{StorageKey: storageKey, Value: value}.HasRefunds())
 			if !mayChange || stored.DecodeRecord(value) != nil {
 				return visit(storageKey, value)
 			}

@@ -38,12 +38,12 @@ var Family = registry.Family{
 		},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
-		registry.OpcodeGet:       {WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitReturnsValues, RunKey: runGet},
+		registry.OpcodeGet:       {WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitReturnsValues | registry.TraitStringKeys, RunKey: runGet},
 		registry.OpcodeGetMany:   getManyDefinition,
 		registry.OpcodeStaleGet:  getManyDefinition,
-		registry.OpcodeLength:    {WordCount: 1, Traits: registry.TraitReadOnly, RunKey: runLength},
-		registry.OpcodeGetDelete: {WordCount: 1, Traits: registry.TraitReturnsValues, RunKey: runGetDelete},
-		registry.OpcodeAppend:    {WordCount: 2, Traits: registry.TraitStoresPairs | registry.TraitRewritesValue, RunKey: runAppend},
+		registry.OpcodeLength:    {WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitStringKeys, RunKey: runLength},
+		registry.OpcodeGetDelete: {WordCount: 1, Traits: registry.TraitReturnsValues | registry.TraitStringKeys, RunKey: runGetDelete},
+		registry.OpcodeAppend:    {WordCount: 2, Traits: registry.TraitStoresPairs | registry.TraitRewritesValue | registry.TraitStringKeys, RunKey: runAppend},
 		registry.OpcodeSet: {
 			WordCount: 2, Traits: registry.TraitStoresPairs, RunKey: runSet,
 			Options: registry.ConditionOptions | registry.ExpiryOptions | registry.OptionKeepDeadline | registry.OptionReturnOld,
@@ -53,7 +53,7 @@ var Family = registry.Family{
 			Options: registry.OptionIfAbsent | registry.OptionIfPresent | registry.ExpiryOptions | registry.OptionKeepDeadline | registry.OptionIntegerReply,
 		},
 		registry.OpcodeGetExpire: {
-			WordCount: 1, Traits: registry.TraitReturnsValues | registry.TraitRewritesValue | registry.TraitRefundsAtOnce, RunKey: runGetExpire,
+			WordCount: 1, Traits: registry.TraitReturnsValues | registry.TraitRewritesValue | registry.TraitRefundsAtOnce | registry.TraitStringKeys, RunKey: runGetExpire,
 			Options: registry.ExpiryOptions | registry.OptionPersist,
 		},
 	},

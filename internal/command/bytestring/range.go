@@ -15,7 +15,10 @@ func runGetRange(tx registry.Transaction, arguments [][]byte) error {
 	if err := cmp.Or(startErr, endErr); err != nil {
 		return err
 	}
-	key := tx.LoadKey(arguments[1])
+	key, err := registry.LoadString(tx, arguments[1])
+	if err != nil {
+		return err
+	}
 	length := int64(key.GetLength())
 	first, last := resolveOffset(start, length), min(resolveOffset(end, length), length-1)
 	if first > last || start < 0 && start > end {
@@ -39,8 +42,11 @@ func runSetRange(tx registry.Transaction, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	key, part := tx.LoadKey(arguments[1]), arguments[3]
-	if len(part) > 0 {
+	key, err := registry.LoadString(tx, arguments[1])
+	if err != nil {
+		return err
+	}
+	if part := arguments[3]; len(part) > 0 {
 		value := make([]byte, max(key.GetLength(), offset+len(part)))
 		copy(value, key.LoadValue())
 		copy(value[offset:], part)

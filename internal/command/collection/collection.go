@@ -29,6 +29,32 @@ var (
 // inlineSweepBudget is the slot budget with which a range removal sweeps, so that a short range leaves no garbage.
 const inlineSweepBudget = 64
 
+// Collection has the methods that do not depend on the type.
+type Collection interface {
+	Open(store btree.Store, descriptor []byte) error
+	Save(buffer []byte, unusedGeneration btree.Generation) ([]byte, error)
+	GetCount() int
+	RemoveAll() error
+	SweepGarbage(slotBudget int) error
+	VerifyPages() error
+}
+
+// NewCollection returns a collection of valueType that is ready for Open.
+func NewCollection(valueType rowformat.ValueType) Collection {
+	switch valueType {
+	case rowformat.TypeList:
+		return new(List)
+	case rowformat.TypeHash:
+		return new(Hash)
+	case rowformat.TypeSet:
+		return new(Set)
+	case rowformat.TypeSortedSet:
+		return new(SortedSet)
+	default:
+		panic(fmt.Sprintf("valueType %d is not a collection", valueType))
+	}
+}
+
 // base has the methods that all types share. The zero value of each type is ready for Open, and reuses its buffers
 // when it is reopened.
 type base struct{ forest btree.Forest }

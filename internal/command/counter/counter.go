@@ -19,13 +19,13 @@ var Family = registry.Family{
 		{Name: "increx", Class: registry.ClassWrite, Arity: -2, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseIncrEx},
 		{
 			Name: "incrbyfloat", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey,
-			Run: runFloatIncrement, CostBytes: floatCostBytes,
+			Run: runFloatIncrement, Traits: registry.TraitStringKeys, CostBytes: floatCostBytes,
 		},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
-		registry.OpcodeIncrement: {WordCount: 1, RunKey: runIncrement, Options: registry.OptionAmount},
+		registry.OpcodeIncrement: {WordCount: 1, Traits: registry.TraitStringKeys, RunKey: runIncrement, Options: registry.OptionAmount},
 		registry.OpcodeBoundedIncrement: {
-			WordCount: 1, Traits: registry.TraitRefundsAtOnce, RunKey: runBoundedIncrement,
+			WordCount: 1, Traits: registry.TraitRefundsAtOnce | registry.TraitStringKeys, RunKey: runBoundedIncrement,
 			Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionSaturate |
 				registry.ExpiryOptions | registry.OptionPersist | registry.OptionIfNoDeadline,
 		},

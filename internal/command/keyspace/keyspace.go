@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // Family registers the commands.
@@ -32,6 +33,8 @@ var Family = registry.Family{
 		},
 	},
 }
+
+var errConditionType = errors.New("ERR Key should be of string type if conditions are specified")
 
 func parseDelEx(spec *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
 	parsed := registry.Instruction{Opcode: registry.OpcodeDelete, Words: arguments[1:2]}
@@ -62,7 +65,7 @@ func parseDelIfEq(_ *registry.Spec, arguments [][]byte) (registry.Instruction, e
 
 func runType(key registry.Key, _ *registry.Instruction, reply *registry.Reply) {
 	if key.Exists() {
-		reply.WriteConstant("+string\r\n")
+		reply.WriteConstant("+" + key.GetType().String() + registry.LineEnd)
 	} else {
 		reply.WriteConstant("+none\r\n")
 	}
@@ -81,7 +84,12 @@ func runExists(tx registry.Transaction, i *registry.Instruction) {
 func runDelete(tx registry.Transaction, i *registry.Instruction) {
 	var count int64
 	for _, name := range i.Words {
-		if key := tx.LoadKey(name); key.Exists() && key.MeetsConditions(i) {
+		key := tx.LoadKey(name)
+		if i.Options != 0 && key.GetType() != rowformat.TypeString { // A command with a condition has one key.
+			tx.GetReply().WriteError(errConditionType)
+			return
+		}
+		if key.Exists() && key.MeetsConditions(i) {
 			key.RemoveValue()
 			count++
 		}

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // Option is a set of flags of an instruction. The seven most frequent fit in one varint byte.
@@ -30,8 +31,8 @@ const (
 	OptionIfLater
 	OptionIfEarlier
 	OptionSeconds
-	OptionPattern   // Operand is a glob pattern, or a slot table
-	OptionOtherType // SCAN's TYPE names a type that no key has
+	OptionPattern // Operand is a glob pattern, or a slot table
+	OptionType    // Type is present
 )
 
 const (
@@ -46,7 +47,9 @@ const ExpiryOptions = OptionExpiry | OptionAbsolute
 
 // Instruction is a validated command in canonical form.
 type Instruction struct {
-	Opcode  Opcode
+	Opcode Opcode
+	// Type is the one that SCAN selects.
+	Type    rowformat.ValueType
 	Options Option
 	// KeyIndex is that of the last key in the program's keyTable, if it has one.
 	KeyIndex uint32

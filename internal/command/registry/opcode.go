@@ -38,12 +38,13 @@ const (
 	OpcodeClearTombstones // Amount: the latest tombstone to clear
 	OpcodeInvoke          // Words: the keys of Invocation
 	OpcodeTime
-	OpcodeListKeys // Words: the pattern; Operand: the slots to scan
+	OpcodeListKeys   // Words: the pattern; Operand: the slots to scan
+	OpcodeSweepPages // Words: the key and the generation of a garbage row
 	OpcodeCount
 )
 
 // Trait is a set of properties from which the compiler, the executor and flow control treat an instruction.
-type Trait uint16
+type Trait uint32
 
 const (
 	// TraitReturnsValues means that the reply contains values of the keys.
@@ -52,6 +53,8 @@ const (
 	TraitRewritesValue
 	// TraitNeedsTime means that the result depends on the upper end of the time interval, unless OptionAbsolute is set.
 	TraitNeedsTime
+	// TraitStringKeys means that the reply is ErrWrongType if any key holds a collection.
+	TraitStringKeys
 
 	// The other traits occur only in a Definition.
 

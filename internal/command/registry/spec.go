@@ -49,7 +49,7 @@ type Spec struct {
 	FindKeys func(arguments [][]byte) ([]int, error)
 
 	// Run executes a command of ClassRead or ClassWrite at a replica. It either writes one reply, or returns an error
-	// before it has written or modified anything. arguments satisfy Arity, and must not be modified.
+	// before it has modified a key, which replaces what it has written. arguments satisfy Arity, and must not be modified.
 	Run func(tx Transaction, arguments [][]byte) error
 	// Traits describe Run.
 	Traits Trait

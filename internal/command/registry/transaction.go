@@ -1,5 +1,7 @@
 package registry
 
+import "github.com/vurelia/onetrip/internal/storage/rowformat"
+
 // Transaction is the execution of one proposal or read. Its modifications take effect together or not at all.
 // Every replica runs the same functions on it, so they must read no clock, random number or map order.
 type Transaction interface {
@@ -11,18 +13,22 @@ type Transaction interface {
 	// It copies arguments. The keys must be in the slot of the running command. If the proposal has not declared one,
 	// the reply is an error, nothing takes effect, and the proposal is repeated with that key.
 	Call(arguments [][]byte) (reply []byte)
+
+	Collections
 }
 
 // Key is a client's key within a Transaction. A modification invalidates each WATCH of it.
 // A value that is passed to a method must be an argument of the command, or a new slice that is not modified afterwards.
 type Key interface {
 	Exists() bool
+	// GetType returns TypeString for an absent key. The methods that read or extend a value need a string.
+	GetType() rowformat.ValueType
 	GetLength() int
 	// GetInteger returns 0 for an absent key.
 	GetInteger() (value int64, isInteger bool)
 	// LoadValue returns the value, which must not be modified and is valid until another value is loaded.
 	LoadValue() []byte
-	// WriteValue replies with the value, or null.
+	// WriteValue replies with the value, or null unless that is a string.
 	WriteValue()
 
 	// UpdateValue replaces or creates the value, and keeps the deadline and the refunds.

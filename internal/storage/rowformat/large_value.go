@@ -26,10 +26,10 @@ func (b *LargeValue) GetLength() int {
 }
 
 // SplitRow returns the head and the LargeValue of a row of the store, neither of which aliases encoded.
-// It returns encoded and nil unless the row is a record whose value has LongValueBytes.
+// It returns encoded and nil unless the row is a record whose string has LongValueBytes.
 func SplitRow(storageKey string, encoded []byte) ([]byte, *LargeValue) {
 	var stored Record
-	if len(encoded) < LongValueBytes || storageKey[0] != RowRecord || stored.DecodeRecord(encoded) != nil || len(stored.Value) < LongValueBytes {
+	if len(encoded) < LongValueBytes || storageKey[0] != RowRecord || stored.DecodeRecord(encoded) != nil || len(stored.Value) < LongValueBytes || stored.Type != TypeString {
 		return encoded, nil
 	}
 	largeValue := &LargeValue{StoredLength: len(stored.Value)}

@@ -19,6 +19,8 @@ const (
 // Tombstone, or the watch marker of an absent key until its deadline.
 type Record struct {
 	HasValue bool
+	// Type is TypeString unless HasValue.
+	Type ValueType
 	// If LargeValue is not nil, value has only the bytes appended to it, and loadValue returns the whole value.
 	LargeValue *LargeValue
 	Value      []byte
@@ -42,6 +44,8 @@ const (
 	TombstoneRecordVersion = 3
 	// IncarnationRecordVersion is TombstoneRecordVersion with an incarnation after the tombstone and after each refund.
 	IncarnationRecordVersion = 4
+	// collectionRecordVersion is IncarnationRecordVersion with a type after the incarnation. No string has it.
+	collectionRecordVersion = 5
 )
 
 // The flags in the first byte of a record.
@@ -77,7 +81,9 @@ func serializeRecord(c *codec.Coder, r *Record) {
 	version := uint8(rowVersion)
 	switch input := c.GetBytes(); {
 	case c.IsDecoding() && len(input) > 0:
-		version = min(max(input[0]>>4, rowVersion), IncarnationRecordVersion)
+		version = min(max(input[0]>>4, rowVersion), collectionRecordVersion)
+	case r.Type != TypeString:
+		version = collectionRecordVersion
 	case r.Incarnation != 0 || slices.ContainsFunc(r.Refunds, StoredRefund.IsBound):
 		version = IncarnationRecordVersion
 	case r.Tombstone != 0:
@@ -91,8 +97,10 @@ func serializeRecord(c *codec.Coder, r *Record) {
 	if version >= TombstoneRecordVersion {
 		codec.Signed(c, &r.Tombstone, 0)
 	}
-	if version == IncarnationRecordVersion {
-		codec.Unsigned(c, &r.Incarnation)
+	if version >= IncarnationRecordVersion {
+		if codec.Unsigned(c, &r.Incarnation); version == collectionRecordVersion {
+			serializeCollectionType(c, &r.Type)
+		}
 	}
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.Deadline, 0)
@@ -108,7 +116,7 @@ func serializeRecord(c *codec.Coder, r *Record) {
 		for index := range r.Refunds {
 			codec.Bytes(c, &r.Refunds[index].Counter)
 			codec.Signed(c, &r.Refunds[index].Amount, 0)
-			if version == IncarnationRecordVersion {
+			if version >= IncarnationRecordVersion {
 				codec.Unsigned(c, &r.Refunds[index].Incarnation)
 			}
 		}

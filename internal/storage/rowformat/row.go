@@ -19,8 +19,8 @@ func SerializeHeader(c *codec.Coder, formatName string) {
 	codec.VersionAndFlags(c, formatName, rowVersion, 0)
 }
 
-// Row is a record, a token or a token horizon in its stored form. The rows of a slot are its whole
-// state: the expiry index and the key count are derived from them when they are written.
+// Row is a record, a page, a garbage row, a token or a token horizon in its stored form. The rows of a slot are its
+// whole state: the expiry index and the key count are derived from them when they are written.
 type Row struct {
 	StorageKey []byte
 	// Value is empty in a row that CompileRows is to delete.
@@ -52,6 +52,13 @@ func (r Row) Validate() error {
 			return fmt.Errorf("storage key %.64q has the slot or hash prefix of another key", r.StorageKey)
 		}
 		serializeRecord(decoder, new(Record))
+	case RowPage: // Package btree checks a page when it loads it.
+		return nil
+	case RowGarbage:
+		if !bytes.Equal(BuildGarbageKey(SplitGarbageKey(r.StorageKey)), r.StorageKey) {
+			return fmt.Errorf("storage key %.64q has the slot of another key", r.StorageKey)
+		}
+		SerializeGarbage(decoder, new(Garbage))
 	case RowCompactToken:
 		if !bytes.Equal(AppendCompactTokenKey(nil, ConvertToTokenKey(r.StorageKey)), r.StorageKey) {
 			return fmt.Errorf("storage key %.64q has the hash prefix of another token", r.StorageKey)
@@ -72,7 +79,7 @@ func (r Row) ConvertToUnixTime(unixOffset time.Duration) Row {
 
 // ShiftTimes returns the row with offset added to each instant. It returns a deletion or a malformed row unchanged.
 func (r Row) ShiftTimes(offset order.Milliseconds) Row {
-	if offset == 0 {
+	if offset == 0 || IsCollectionKind(r.StorageKey[0]) {
 		return r
 	}
 	var stored Record

@@ -12,6 +12,8 @@ import (
 //
 //	kind  rest                        value         belongs to the KeyHash of
 //	'k'   slot, hash prefix, key      record        the client key
+//	'p'   slot, generation, number    page          the latest key of its collection
+//	'g'   slot, generation, key       Garbage       the client key
 //	't'   slot, token                 tokenRecord   this storage key
 //	'u'   slot, hash prefix, token    tokenRecord   the token's 't' key
 //	'b'                               boundRecord   order.GlobalKey
@@ -109,9 +111,9 @@ func GetRecordSlot(storageKey []byte) int32 {
 // GetClientKey inverts AppendRecordKey.
 func GetClientKey(recordKey []byte) []byte { return recordKey[min(RecordPrefixBytes, len(recordKey)):] }
 
-// IsRecordOfSlots reports whether storageKey is that of a record in one of slots.
+// IsRecordOfSlots reports whether storageKey is that of a record, a page or a garbage row in one of slots.
 func IsRecordOfSlots(storageKey string, slots slotmap.Table) bool {
-	return isRowOfSlots(storageKey, RowRecord, slots)
+	return isRowOfSlots(storageKey, RowRecord, slots) || isRowOfSlots(storageKey, RowPage, slots) || isRowOfSlots(storageKey, RowGarbage, slots)
 }
 
 // IsTokenOfSlots reports whether storageKey is that of a token in one of slots.
@@ -123,10 +125,11 @@ func isRowOfSlots(storageKey string, kind byte, slots slotmap.Table) bool {
 	return len(storageKey) >= SlotPrefixBytes && storageKey[0] == kind && slots.FindRun(DecodeSlot([]byte(storageKey[:SlotPrefixBytes]))).Version != 0
 }
 
-// ValidateStorageKey returns an error unless storageKey names a record, a token or a horizon.
+// ValidateStorageKey returns an error unless storageKey names a record, a page, a garbage row, a token or a horizon.
 func ValidateStorageKey(storageKey []byte) error {
 	if size := len(storageKey); size >= SlotPrefixBytes && DecodeSlot(storageKey) < slotmap.SlotCount {
-		if kind := storageKey[0]; (kind == RowRecord || kind == RowCompactToken) && size >= RecordPrefixBytes || kind == RowToken || kind == RowHorizon {
+		if kind := storageKey[0]; (kind == RowRecord || kind == RowCompactToken) && size >= RecordPrefixBytes || kind == RowToken || kind == RowHorizon ||
+			kind == RowPage && size == len(PageKey{}) || kind == RowGarbage && size >= generationPrefixBytes {
 			return nil
 		}
 	}

@@ -142,7 +142,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
 	reply, undeclared, err := command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
 	if err != nil {
-		m.stopOnUnknownPayload(position, err)
+		m.stopOnExecutionError(position, err)
 	}
 	return reply, undeclared
 }

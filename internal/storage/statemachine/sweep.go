@@ -87,6 +87,7 @@ type sweepState struct {
 	collectedAt      map[string]order.Timestamp // by index row
 	boundCollectedAt order.Timestamp
 	elapsedSearch    command.ElapsedSearch
+	garbageSearch    command.GarbageSearch
 
 	mutex sync.Mutex // shared with the writer
 	// emptyRanges maps from to to. The store has no row in [from, to), apart from a batch that the

@@ -42,21 +42,16 @@ func (f *Forest) Open(store Store, descriptor []byte) error {
 	return f.cache.err
 }
 
-// serializeDescriptor serializes formatVersion<<4 plus a bit for each Kind with entries, and the page count; unless
-// that is 0, the generation and the last page number; and the length and bytes of each of those kinds' roots.
+// serializeDescriptor serializes the Summary, and the length and bytes of each root with entries.
 func (f *Forest) serializeDescriptor(c *codec.Coder) {
-	var kindMask uint8
+	summary := Summary{Generation: f.cache.generation, PageCount: f.cache.pageCount, LastNumber: f.cache.lastNumber}
 	for kind := range treeKindCount {
-		kindMask |= codec.SelectFlag(f.trees[kind].root.slotCount > 0, uint8(1)<<kind)
+		summary.kindMask |= codec.SelectFlag(f.trees[kind].root.slotCount > 0, uint8(1)<<kind)
 	}
-	kindMask = codec.VersionAndFlags(c, "collection", formatVersion, kindMask)
-	if codec.Unsigned(c, &f.cache.pageCount); f.cache.pageCount > 0 {
-		codec.Fixed(c, &f.cache.generation.OwnerHash)
-		codec.Fixed(c, &f.cache.generation.Nonce)
-		codec.Unsigned(c, &f.cache.lastNumber)
-	}
+	serializeSummary(c, &summary)
+	f.cache.generation, f.cache.pageCount, f.cache.lastNumber = summary.Generation, summary.PageCount, summary.LastNumber
 	for kind := range treeKindCount {
-		if root := &f.trees[kind].root; kindMask&(1<<kind) != 0 {
+		if root := &f.trees[kind].root; summary.kindMask&(1<<kind) != 0 {
 			if codec.Bytes(c, &root.data); c.IsDecoding() && !root.parseHeader(kind) {
 				root.slotCount = 0
 				f.cache.reportCorruption(0, "the header is invalid")

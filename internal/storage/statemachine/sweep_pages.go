@@ -1,0 +1,21 @@
+package statemachine
+
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+// CollectGarbage returns proposals that free pages of deleted collections and of removed ranges. It must follow
+// CollectExpired, whose slots and restrictions apply, and must not run during a restore, when pages may be missing.
+func (m *Machine) CollectGarbage() []command.Operation {
+	s := &m.sweep
+	index := rowformat.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		first := s.skipEmptyRange([]byte{rowformat.RowGarbage}, to)
+		s.scanUncollected([]byte(max(string(from), string(first))), to, visit)
+	})
+	operations, finishedKeys := s.garbageSearch.CollectSteps(s, index, s.slots)
+	for _, key := range finishedKeys {
+		s.collectedAt[key] = s.now
+	}
+	return operations
+}
