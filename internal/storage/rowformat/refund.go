@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // MaxRefunds bounds the counters that ONEXPIRE attaches to one key.
@@ -35,7 +34,7 @@ func (r StoredRefund) IsBound() bool { return r.Incarnation != 0 }
 // OmitEndedRefunds returns a row of snapshot without the bound refunds whose counter has ended by now.
 func (r Row) OmitEndedRefunds(snapshot RowScanner, now order.Timestamp) Row {
 	var stored Record
-	if !r.HasRefunds() || !codec.HasVersion(r.Value, IncarnationRecordVersion) || stored.DecodeRecord(r.Value) != nil {
+	if !r.HasRefunds() || r.Value[0]>>4 < IncarnationRecordVersion || stored.DecodeRecord(r.Value) != nil {
 		return r
 	}
 	stored.Refunds = slices.DeleteFunc(stored.Refunds, func(r StoredRefund) bool {

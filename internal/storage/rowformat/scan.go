@@ -22,17 +22,20 @@ func (f ScanFunc) Scan(from, to []byte, visit func(storageKey, value []byte) boo
 }
 
 // ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
-// the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
+// the garbage rows, the horizons, the records, the pages and then the tokens, each by slot. A row is valid only during its visit.
 // The horizons include the partition's bound, so they account for every token that is omitted. No token has two rows.
 // A token that the bound covers is marked as expired, because the bound of the partition that receives it may be lower.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
 	nextBound := scanBoundRecord(scanner).Next
 	bound, hasLegacyTokens := nextBound.GetDiscardBound(), false
-	shouldContinue := scanHorizons(scanner, firstSlot, lastSlot, order.Milliseconds(bound.CreatedAt), visit)
-	scanner = omitCoveredTokens(scanner, bound)
-	for _, kind := range [...]byte{RowRecord, RowToken, RowCompactToken} {
+	scanner, shouldContinue := omitCoveredTokens(scanner, bound), true
+	for _, kind := range [...]byte{RowGarbage, RowHorizon, RowRecord, RowPage, RowToken, RowCompactToken} {
 		if !shouldContinue {
 			return
+		}
+		if kind == RowHorizon {
+			shouldContinue = scanHorizons(scanner, firstSlot, lastSlot, order.Milliseconds(bound.CreatedAt), visit)
+			continue
 		}
 		scanner.Scan(AppendSlotPrefix(nil, kind, firstSlot), AppendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
 			hasLegacyTokens = hasLegacyTokens || IsLegacyToken(storageKey)
@@ -67,12 +70,13 @@ func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum order.
 	return true
 }
 
-// SelectRecords returns a scanner for ScanRows that has only those records of scanner which are in sortedKeys, no token, and all other rows.
+// SelectRecords returns a scanner for ScanRows that has only those records, pages and garbage rows of scanner which are
+// in sortedKeys, no token, and all other rows.
 func SelectRecords(scanner RowScanner, sortedKeys []string) ScanFunc {
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		if from[0] == RowCompactToken || from[0] == RowToken {
 			return
-		} else if from[0] != RowRecord {
+		} else if from[0] != RowRecord && !IsCollectionKind(from[0]) {
 			scanner.Scan(from, to, visit)
 			return
 		}

@@ -41,7 +41,7 @@ func (l *lookahead) collectKeys(payload []byte) bool {
 
 // NeedsPrefetch reports whether Prefetch could read anything. The loop may call it while another goroutine executes.
 func (m *Machine) NeedsPrefetch(payload []byte) bool {
-	return !m.store.IsResident() && (!m.lookahead.collectKeys(payload) || len(m.store.SelectEvicted(m.lookahead.keys)) > 0)
+	return !m.store.IsResident() && (m.overlay.pages.isActive() || !m.lookahead.collectKeys(payload) || len(m.store.SelectEvicted(m.lookahead.keys)) > 0)
 }
 
 // PrefetchMemory decodes the payloads of the next commands, and looks up their rows in memory together. It affects only speed.

@@ -133,6 +133,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 	m.readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	m.workers.Go(m.runWriter)
 	m.workers.Go(m.overlay.prefetcher.runWorker)
+	m.workers.Go(func() { m.overlay.pages.runWorker(m.overlay.prefetcher.stop) })
 	go m.runFlusher()
 	return m
 }

@@ -49,6 +49,7 @@ func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
+	pages      *pagePrefetcher
 	rows       hashindex.Index[row] // needs no seed of its own, since rowkey.HashKey has one
 	journal    journal
 	position   order.Position // of the executing proposal
@@ -69,7 +70,7 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), journal: newJournal(), maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), pages: newPagePrefetcher(rows), rows: hashindex.New[row](0), journal: newJournal(), maxCachedBytes: maxCachedBytes}
 }
 
 func (o *overlay) findRow(key []byte, hash uint64) *row {
@@ -133,6 +134,7 @@ func (o *overlay) getVersion(key []byte) version {
 			return o.getVersion(key)
 		}
 		o.missCount++
+		o.pages.recordMiss(key)
 		r = o.addRow(key)
 		r.version = o.readVersion(r.key)
 		o.cacheRow(r)

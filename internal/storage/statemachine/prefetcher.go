@@ -41,6 +41,7 @@ func (m *Machine) Prefetch(payload []byte) (ticket int64) {
 		return 0
 	}
 	o := m.overlay
+	o.pages.requestPages(payload)
 	o.hasFoundStoredLargeValue, o.hasFoundPendingRow = false, false
 	if l := &m.lookahead; l.collectKeys(payload) {
 		for _, key := range m.store.SelectEvicted(l.keys) {
