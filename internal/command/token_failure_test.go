@@ -30,6 +30,17 @@ func TestFailedTransactionSettlesItsToken(t *testing.T) {
 	}
 }
 
+func TestDuplicateOfWriteOverLimitCannotCommitOnceSettled(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET a " + strings.Repeat("v", rowformat.MaxValueBytes))
+	refusal := database.runLine("APPEND a x")
+	transaction := "MULTI TOKEN a u; APPEND a x => *2 +OK " + refusal
+	database.runScript(strings.Join([]string{
+		"ONCE t APPEND a x => " + refusal, "RESOLVE a t 1 => *1 aborted", transaction, "SET a v",
+		"ONCE t APPEND a x => -ABORTED RESOLVE has settled this token as aborted; the write did not run", transaction, "GET a => v",
+	}, "\n"))
+}
+
 func TestLoggedFailedCheckLeavesNoRecord(t *testing.T) {
 	database := newThirdReleaseDatabase(t)
 	if database.runScript("MULTI TOKEN a t; CHECK a EXISTS; INCR a => -CHECKFAILED 1 a"); len(database.state.Rows) != 0 {

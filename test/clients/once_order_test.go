@@ -70,9 +70,32 @@ func requireMisroutedWriteIsRefused(t *testing.T, client *redis.ClusterClient, p
 	testutil.RequireNoError(t, checkValue(t, plain, key, values[routedIndex]))
 }
 
+// newMisroutingClient returns an unnamed client with a fixed topology of two masters, each of which has refused a command
+// on its pipeline connection. Before that, a stall makes the connection equal to a correct client's at a substitute.
+func newMisroutingClient(t *testing.T, shardAddress string) (client *redis.ClusterClient) {
+	ranges := waitForTopology(t, newPlainClient(t, &redis.Options{Addr: shardAddress, DisableIdentity: true}), 2)
+	testutil.WaitUntil(t, "both masters refuse a misrouted ONCE", func() bool {
+		client = redis.NewClusterClient(&redis.ClusterOptions{
+			DisableIdentity: true, ReadTimeout: programTimeout, // A timeout would replace the connection.
+			ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) { return ranges, nil },
+		})
+		for tokenTag, key := range map[string]string{"{a}": "{b}probe", "{b}": "{a}probe"} {
+			pipeline := client.Pipeline()
+			pipeline.Do(t.Context(), "ONCE", tokenTag+key, "DEL", key)
+			if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(err, "ONCE was not run") {
+				_ = client.Close()
+				return false
+			}
+		}
+		return true
+	})
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
 func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
 	seed := startShardedCluster(t)
-	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
+	client, plain := newMisroutingClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	for pipelineIndex := range 100 {
 		requireMisroutedWriteIsRefused(t, client, plain, pipelineIndex)
 	}

@@ -21,7 +21,7 @@ func pauseSecondNode(t *testing.T, cluster *clustertest.Cluster) {
 func TestMisroutedOnceIsRefusedWhileItsOwnerStalls(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
 	seed := waitForShards(t, cluster)
-	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
+	client, plain := newMisroutingClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	requireMisroutedWriteIsRefused(t, client, plain, 0)
 	pauseSecondNode(t, cluster)
 	pipeline := client.Pipeline() // A single command would use another pool of connections.

@@ -35,7 +35,7 @@ func TestSubstituteAcceptsOnlyConnectionsThatMayHaveItsTopology(t *testing.T) {
 		"early connection":      {"", false, outageDuration - 1, [3]bool{true, true, false}},
 		"late connection":       {"", false, outageDuration, [3]bool{true, false, false}},
 		"misrouting connection": {"", true, -time.Minute, [3]bool{}},
-		"valkey-glide":          {"GlideJS", false, -time.Minute, [3]bool{}},
+		"valkey-glide":          {"GlideJS", true, -time.Minute, [3]bool{}},
 		"node-redis":            {"node-redis", false, -time.Minute, [3]bool{true, true, true}},
 		"late node-redis":       {"node-redis", false, outageDuration, [3]bool{true, false, false}},
 		"misrouting node-redis": {"node-redis", true, -time.Minute, [3]bool{}},

@@ -20,6 +20,8 @@ type Layout struct {
 	Slots slotmap.Table
 	// Unserved lists partitions whose node clients should leave.
 	Unserved []placement.PartitionID
+	// FetchSlots, if set, blocks until Reconfigure has received the slots that node knows, or that has failed.
+	FetchSlots func(node config.NodeID)
 }
 
 // IsEqual compares Cluster and Placement by identity.
@@ -39,6 +41,9 @@ type siteView struct {
 	formerSlots            []formerSlots
 	// gainTime is when shownSlots last gained a slot.
 	gainTime time.Time
+	// moveTimes has the time at which each slot last moved to this node.
+	moveTimes  map[uint16]time.Time
+	fetchSlots func(node config.NodeID)
 }
 
 // Reconfigure replaces the layout. Its calls must not overlap.
@@ -53,7 +58,7 @@ func (s *Server) Reconfigure(layout Layout) {
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{ownedSlots: ownedSlots[self], shownSlots: ownedSlots[self]}
+	view := &siteView{ownedSlots: ownedSlots[self], shownSlots: ownedSlots[self], fetchSlots: l.FetchSlots}
 	var unassignedSlots slotmap.Table
 	for _, id := range l.Placement.GetSiteNodes(site) {
 		node := &l.Cluster.Nodes[id]

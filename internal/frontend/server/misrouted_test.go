@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
@@ -19,11 +20,61 @@ func TestShardAddressRefusesOwnCommandsOnSlotsOfAnotherNode(t *testing.T) {
 		"MULTI => OK", "CHECK b EXISTS => QUEUED", "INCR b => QUEUED", "EXEC => [OK 3]")
 	plain.connectClient().runScript("ONCE plain INCR b => 4")
 	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME ioredis => OK", "ONCE named INCR b => 5")
+}
 
-	layout, slot := newShardedLayout(newTestOptions().Cluster), slotmap.GetSlot([]byte("a"))
-	layout.Slots = slotmap.Table{{First: slot, Last: slot, Owner: 0, Version: 2}}
+// The slot of a moves away, and that of b moves here. The slot of c stays here, and that of f at the other node.
+func TestMovedSlotIsRefusedOnlyToMisroutingConnections(t *testing.T) {
+	_, sharded := startShardServer(t)
+	correct, misrouting, glide := sharded.connectClient(), sharded.connectClient(), sharded.connectClient()
+	correct.runScript("ONCE first INCR a => 1")
+	misrouting.runScript("ONCE id INCR f => ERR ONCE was not run...")
+	glide.runScript("CLIENT SETINFO LIB-NAME GlideJS => OK")
+
+	layout := newShardedLayout(newTestOptions().Cluster)
+	layout.Slots = slotmap.Table{{First: 3300, Last: 3300, Owner: 1, Version: 2}, {First: 15495, Last: 15495, Owner: 0, Version: 2}}
 	sharded.Reconfigure(layout)
-	client.runScript("CLUSTER SLOTS => ...[15495 15495 [127.0.0.1 8002 ...", "ONCE moved INCR a => 2")
+	script := []string{
+		"ONCE id INCR a => ERR ONCE was not run: slot 15495 belongs to another node...onetrip_exec...",
+		"ONCE id INCR b => ERR ONCE was not run: slot 3300 has moved from another node...onetrip_exec...",
+		"ONCE id INCR c => 1", formatExecCall("TOKEN b call", "INCR b") + " => [OK 1]",
+	}
+	misrouting.runScript(script...)
+	glide.runScript("STALEGET a => [1]", "ONCE {a}id GETSET a 1 => 1", "ONCE {b}id GETSET b 1 => 1",
+		"ONCE id INCR c => ERR ONCE was not run: slot 7365 is not that of the token...", "ONCE id INCR a => ERR ONCE was not run...")
+	correct.runScript("CLUSTER SLOTS => ...[15495 15495 [127.0.0.1 8002 ...", "ONCE moved INCR a => 2", "ONCE moved INCR b => 2")
+	sharded.connectClient().runScript("ONCE new INCR a => 3", "ONCE new INCR b => 3")
+}
+
+func TestNewOwnerLearnsOfMoveBeforeItRefuses(t *testing.T) {
+	_, sharded := startShardServer(t)
+	layout := newShardedLayout(newTestOptions().Cluster)
+	moved := layout
+	moved.Slots = slotmap.Table{{First: 3300, Last: 3300, Owner: 1, Version: 2}}
+	layout.FetchSlots = func(node config.NodeID) {
+		if node == 2 { // the previous owner
+			sharded.Reconfigure(moved)
+		}
+	}
+	sharded.Reconfigure(layout)
+	sharded.connectClient().runScript("ONCE id INCR b => 1", "ONCE id INCR f => ERR ONCE was not run...")
+}
+
+func TestNewOwnerRefusesMisroutingConnectionThatMayPredateTheMove(t *testing.T) {
+	const slot = slotmap.SlotCount - 1
+	layout, moveTime := newShardedLayout(transporttest.NewConfig(1, 2)), time.Now()
+	view := layout.buildView(0)
+	for index, firstSlot := range []uint16{slot, slot, slot - 1} { // Later views must keep the time of slot.
+		previous := view
+		layout.Slots = slotmap.Table{{First: firstSlot, Last: slot, Owner: 0, Version: 2}}
+		view = layout.buildView(0)
+		view.inheritSlots(previous, moveTime.Add(time.Duration(index)*time.Second))
+	}
+	for connectDelay, expected := range map[time.Duration]bool{-time.Hour: false, formerSlotRetention - 1: false, formerSlotRetention: true} {
+		c := &connection{hasMisrouted: true, startTime: moveTime.Add(connectDelay)}
+		if actual := c.acceptsSlot(view, slot, func() time.Time { return moveTime.Add(time.Hour) }); actual != expected {
+			t.Errorf("with connectDelay %v, acceptsSlot returns %v, expected %v", connectDelay, actual, expected)
+		}
+	}
 }
 
 func TestFormerSlotsAreAcceptedOnlyForTheirRetention(t *testing.T) {

@@ -21,7 +21,7 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
 	if err == nil {
-		err = c.checkRouting(spec, operation.Slot)
+		err = c.checkRouting(spec, arguments, operation.Slot)
 	}
 	if err == nil {
 		c.submitOperation(operation, false)
