@@ -15,7 +15,7 @@ const (
 	maxWaitingCount  = 1 << 14
 	// expiryInterval is the period of the check of maxAdmissionWait, which visits every waiting session.
 	expiryInterval = 20 * time.Millisecond
-	// shortQueueDivisor relates the short queue to the limit, and so its delay to one round trip.
+	// shortQueueDivisor relates the short queue to the work in flight, and so its delay to one round trip.
 	shortQueueDivisor = 16
 	// minQueueLength lets eight sessions queue a quantum each.
 	minQueueLength = 8 * quantum
@@ -24,6 +24,7 @@ const (
 // admission queues the operations that exceed the limit on work in flight.
 type admission struct {
 	limiter
+	pacer                       slotPacer
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
 	// rewrittenKeys and dryRunCost hold the results of chargeDryRun for the writes in flight.
@@ -37,6 +38,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	chargeAndStart := func(started *submission) {
 		a.inFlightCost += started.cost
 		start(started)
+		a.pacer.chargeSlot(now, started.operation.Slot, started.cost)
 	}
 	recordAndShed := func(refused *submission) {
 		a.recordShedding(now)
@@ -50,25 +52,29 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		a.queue.expireSubmissions(now, a.getMaxWait(now), recordAndShed)
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
-		a.queue.serveNext(now, chargeAndStart)
+		if !a.queue.serveNext(now, a.pacer.canStart, chargeAndStart) {
+			break
+		}
 	}
 	for index := range arrived {
 		next := &arrived[index]
 		next.arrivalTime, next.cost = now, next.operation.GetCost()
 		switch {
-		case a.queue.waitingCount == 0 && a.getAvailableCost() > 0:
+		case a.getAvailableCost() > 0 && !a.queue.hasSession(next.session) && a.pacer.canStart(now, next.operation.Slot):
 			chargeAndStart(next)
-		case a.queue.hasCapacity(next.session, a.getQueueLength(now)):
+		case a.queue.hasCapacity(next, a.getQueueLength(now)):
 			a.queue.pushSubmission(next)
 		default:
 			recordAndShed(next)
 		}
 	}
+	a.pacer.hasDelayed = a.pacer.hasDelayed || a.queue.waitingCount > 0
 }
 
 // finishRequest follows the execution of a request.
 func (a *admission) finishRequest(cost int) {
 	a.slowStart.recordExecution(cost)
+	a.pacer.finishedCost += cost
 	a.releaseCost(cost)
 }
 
@@ -93,7 +99,7 @@ func (a *admission) getMaxWait(now time.Duration) time.Duration {
 // getQueueLength adds the part of baselineLimit that slowStart withholds, so slowStart delays a burst without refusing more of it.
 func (a *admission) getQueueLength(now time.Duration) int {
 	if a.isShedding(now) {
-		return max(a.getLimit()/shortQueueDivisor, minQueueLength)
+		return max(min(a.getLimit(), a.inFlightCost)/shortQueueDivisor, minQueueLength)
 	}
 	return maxWaitingCount + max(baselineLimit-a.slowStart.getLimit(), 0)
 }

@@ -209,7 +209,7 @@ func TestAdmissionRefusesOperationsBeyondItsQueue(t *testing.T) {
 func TestManySessionsKeepTheQueueShort(t *testing.T) {
 	var queue fairQueue
 	for number := range uint64(100_000) {
-		if submitted := (submission{session: router.Session{Number: number % 1000}}); queue.hasCapacity(submitted.session, 64) {
+		if submitted := (submission{session: router.Session{Number: number % 1000}}); queue.hasCapacity(&submitted, 64) {
 			queue.pushSubmission(&submitted)
 		}
 	}

@@ -125,6 +125,9 @@ func (l *limiter) updateFallbackRoute(secondHighestDelay time.Duration) {
 
 func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchUpTime }
 
+// isSaturated reports whether a processor's delay exceeded its target in the last window.
+func (l *limiter) isSaturated() bool { return l.drainingPressure > 0 }
+
 func (l *limiter) isOverloaded() bool { return l.lastStepEnd < l.overloadEnd }
 
 // recordInputBacklog takes the results of fiber.GetQueueDelay, and returns the wait of client connections. A backlog

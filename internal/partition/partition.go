@@ -251,6 +251,8 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		p.admission.recordLag(lag + queueDelay + p.admission.lastStepEnd - now.Monotonic)
 	}
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
+	p.admission.pacer.recordStep(now.Monotonic, p.admission.lastStepEnd, p.replica.IsPaused() || p.executor.isBusy, queueDelay)
+	p.admission.pacer.adjustRate(p.admission.isSaturated(), p.replica.ShareSlotRate)
 	return now
 }
 

@@ -20,7 +20,7 @@ func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
 			queue.pushSubmission(&submission{arrivalTime: now, cost: 1})
 		}
 		if now >= queueDelay {
-			queue.serveNext(now, func(started *submission) {
+			queue.serveNext(now, canStartAnySlot, func(started *submission) {
 				if started.session.Number == 0 {
 					startedCount++
 				}
@@ -43,5 +43,34 @@ func TestSlowLinksDoNotLimitWorkThatCrossesNoLink(t *testing.T) {
 		if available := l.getAvailableCost(); available != test.expected {
 			t.Errorf("with %+v in flight, the available cost is %d", test, available)
 		}
+	}
+}
+
+func TestSessionOnQuietSlotsHasTheShareOfAHotSlotsCrowd(t *testing.T) {
+	const length, quietCount = 1000, 400
+	var queue fairQueue
+	for number := range uint64(length) {
+		queue.pushSubmission(&submission{session: router.Session{Number: 1 + number}, cost: 1})
+	}
+	for slot := range uint16(quietCount) {
+		quiet := &submission{operation: command.Operation{Slot: 1 + slot}, cost: 1}
+		if slot < length/3 && !queue.hasCapacity(quiet, length) {
+			t.Fatalf("the full queue refuses quiet operation %d", slot)
+		}
+		queue.pushSubmission(quiet)
+	}
+	var lastSlot uint16
+	for range 2 * (quietCount + quantum) {
+		queue.serveNext(0, canStartAnySlot, func(started *submission) {
+			if started.operation.Slot == lastSlot+1 {
+				lastSlot++
+			}
+		})
+	}
+	if lastSlot != quietCount {
+		t.Errorf("%d quiet operations have started in order; expected %d", lastSlot, quietCount)
+	}
+	if queue.serveNext(0, func(time.Duration, uint16) bool { return false }, func(*submission) {}) {
+		t.Error("an operation of a paced slot has started")
 	}
 }

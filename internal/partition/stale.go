@@ -39,7 +39,7 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 	if len(submitted.operation.Payload) < minBackgroundReadBytes { // The end of a time slice can leave nearly the whole inbox.
 		maxCount = maxQueuedSubmissions
 	}
-	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted.session, maxCount) {
+	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted, maxCount) {
 		submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
 		queue.pushSubmission(submitted)
 	} else {
@@ -74,7 +74,7 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 
 // wouldOvertakeStaleRead reports whether the session of submitted has a queued stale read, or an operation behind one.
 func (p *Partition) wouldOvertakeStaleRead(submitted *submission) bool {
-	return p.backgroundReads.queue.sessions[submitted.session] != nil
+	return p.backgroundReads.queue.hasSession(submitted.session)
 }
 
 // startBackgroundReads starts queued stale reads, and appends to linearizable the operations that must run as such.
@@ -82,7 +82,7 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 	reads := &p.backgroundReads
 	reads.queue.expireSubmissions(p.now.Monotonic, maxAdmissionWait, p.shedOperation)
 	for sliceStart := time.Now(); reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; {
-		reads.queue.serveNext(p.now.Monotonic, func(next *submission) {
+		reads.queue.serveNext(p.now.Monotonic, canStartAnySlot, func(next *submission) {
 			if next.operation.Kind != command.KindStaleRead || !p.startStaleRead(next) {
 				linearizable = append(linearizable, *next)
 			}

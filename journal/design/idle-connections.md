@@ -26,6 +26,11 @@ A request can arrive between the scan and the close. So the input is stopped und
 A client that reconnects by itself may send `MULTI` and `EXEC` without the `WATCH` of its old connection. Never closing such connections would leave
 a leak after `WATCH` unsolved. They are replaced only while the idle ones hold more than half of the limit, so other leaks never cost a client its `WATCH`.
 
+## Connections without a request
+
+These first counted as stalled after 1 s, and were closed to keep a quarter of the limit free. A pool that opened 15,000 connections in advance lost 23% of them.
+They hold no buffer, so closing them gains nothing below the limit. They are now replaced only at the limit, before any other, and after 1 s, since nothing can be resent.
+
 ## Counterexamples
 
 - A leak that fills the whole limit within 30 s still causes refusals, for as long as it continues.

@@ -34,6 +34,19 @@ func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest ti
 	return highest, secondHighest
 }
 
+// ShareSlotRate tells the peers the rate to which this replica's driver limits a slot, or 0 if it delays none. It returns
+// the mean of the connected peers' rates other than 0, or else 0.
+func (r *Replica) ShareSlotRate(rate uint32) (mean float64) {
+	r.peers[r.site].header.slotRate = rate
+	var sum, count float64
+	for site := range r.links.getConnectedPeers().All() {
+		if reported := r.peers[site].header.slotRate; reported > 0 {
+			sum, count = sum+float64(reported), count+1
+		}
+	}
+	return sum / max(count, 1)
+}
+
 // GetLag returns how far execution was behind the clock at the last step. It is unknown while reads are left, which have no position.
 func (r *Replica) GetLag() (lag time.Duration, isKnown bool) {
 	executed := r.positions.stable.Timestamp

@@ -70,6 +70,7 @@ func (f format) serializeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isDraining)
 	codec.Bool(c, &h.isQuiescent)
 	codec.Signed(c, &h.stepDelay, 0)
+	codec.Unsigned(c, &h.slotRate)
 	codec.Signed(c, &h.quorumDelay, 0)
 	codec.Slice(c, &h.progressReports, f.serializeReplicationProgress)
 	hasClose := h.closed != 0

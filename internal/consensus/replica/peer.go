@@ -38,6 +38,7 @@ type header struct {
 	isDraining                          bool           // the sender asks to leave the live sites
 	isQuiescent                         bool           // the sender's next flush may take Limits.QuiescentInterval
 	stepDelay                           time.Duration  // see ShareStepDelay
+	slotRate                            uint32         // see ShareSlotRate
 	quorumDelay                         time.Duration  // see measureQuorumDelay
 	delayReport                         peerdelay.Report
 	// progressReports describe the epochs of which the sender still takes data.
@@ -309,6 +310,7 @@ func (r *Replica) buildHeader() header {
 		isDraining:                r.isLeaving(),
 		isQuiescent:               r.quiescence.isQuiescent,
 		stepDelay:                 r.peers[r.site].header.stepDelay,
+		slotRate:                  r.peers[r.site].header.slotRate,
 		barrierRequest:            r.reads.lastBarrier,
 		barrierEpoch:              r.getBarrierEpoch(),
 	}

@@ -25,11 +25,36 @@ const (
 // throttle is the state of a partition that has refused this node's commands lately.
 type throttle struct {
 	creditCount float64
-	// usedCount is the sum of sessionCounts, which has the unanswered commands of each session that has any.
-	usedCount     int
-	sessionCounts map[uint64]int
+	// usedCount is the number of unanswered commands.
+	usedCount int
+	slots     creditUsage[uint16]
+	sessions  creditUsage[uint64]
 	// lastRefusalTime and lastAcceptanceTime are those of the replica's replies.
 	lastRefusalTime, lastAcceptanceTime time.Duration
+}
+
+// creditUsage counts the unanswered commands of each slot, or each session, that has any.
+type creditUsage[K comparable] struct {
+	counts       map[K]int
+	sumOfSquares int
+}
+
+func (u *creditUsage[K]) addCount(key K, delta int) {
+	if u.counts == nil {
+		u.counts = map[K]int{}
+	}
+	count := u.counts[key] + delta
+	if u.sumOfSquares += delta * (2*count - delta); count == 0 {
+		delete(u.counts, key)
+	} else {
+		u.counts[key] = count
+	}
+}
+
+// isLight reports whether a further command leaves key with at most half the count of the average command's key.
+// Unlike an equal share, that threshold stays high if many light keys are beside a heavy one.
+func (u *creditUsage[K]) isLight(key K, usedCount int) bool {
+	return 2*(u.counts[key]+1)*usedCount <= u.sumOfSquares
 }
 
 // ShouldRefuse reports whether the caller should answer a read or write of session on slot with ReplyOverloaded,
@@ -43,7 +68,7 @@ func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 	return r.core.shouldRefuse(session, slot)
 }
 
-// shouldRefuse lets the sessions below half of an equal share overdraw the credits, up to twice their number.
+// shouldRefuse lets a light session overdraw the credits up to twice their number, and a light slot up to three times.
 // A pipeline that preceded the throttle can hold more than that, so a session's only command counts against the sessions instead.
 func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 	t := c.throttles[c.owners[slot].Owner]
@@ -51,8 +76,10 @@ func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 		return false
 	}
 	creditCount := int(t.creditCount)
-	hasCredit := t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount ||
-		t.sessionCounts[session] == 0 && len(t.sessionCounts) < creditCount
+	hasCredit := t.usedCount < creditCount ||
+		t.usedCount < 3*creditCount && t.slots.isLight(slot, t.usedCount) ||
+		t.usedCount < 2*creditCount && t.sessions.isLight(session, t.usedCount) ||
+		t.sessions.counts[session] == 0 && len(t.sessions.counts) < creditCount
 	return !hasCredit
 }
 
@@ -83,19 +110,20 @@ func (c *core) findThrottle(r *request) *throttle {
 func (c *core) takeCredit(r *request) {
 	if t := c.findThrottle(r); t != nil {
 		r.wasThrottled = true
-		t.usedCount++
-		t.sessionCounts[r.flow.key.session.Number]++
+		t.addUsage(r.flow.key.session.Number, r.operation.Slot, 1)
 	}
 }
 
 func (c *core) returnCredit(r *request) {
 	if t := c.findThrottle(r); t != nil {
-		session := r.flow.key.session.Number
-		t.usedCount--
-		if t.sessionCounts[session]--; t.sessionCounts[session] == 0 {
-			delete(t.sessionCounts, session)
-		}
+		t.addUsage(r.flow.key.session.Number, r.operation.Slot, -1)
 	}
+}
+
+func (t *throttle) addUsage(session uint64, slot uint16, delta int) {
+	t.usedCount += delta
+	t.slots.addCount(slot, delta)
+	t.sessions.addCount(session, delta)
 }
 
 // adjustCredits takes a replica's reply to r. The credits double in each round trip once the refusals have stopped.
@@ -120,7 +148,7 @@ func (c *core) adjustCredits(r *request, reply Reply) {
 }
 
 func (c *core) startThrottle(partition placement.PartitionID) *throttle {
-	t := &throttle{sessionCounts: map[uint64]int{}}
+	t := &throttle{}
 	c.throttles[partition] = t
 	for _, f := range c.flows {
 		for r := f.first; r != nil && f.key.partition == partition; r = r.next {

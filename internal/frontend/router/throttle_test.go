@@ -125,7 +125,9 @@ func TestThrottleRefusesPartOfABurstAfterAPause(t *testing.T) {
 func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {
 	const pipelineLength = 10 * minCreditCount
 	c := newSimulation(t).nodes[0].core
-	c.throttles[c.owners[testSlot].Owner] = &throttle{creditCount: minCreditCount, usedCount: pipelineLength, sessionCounts: map[uint64]int{1: pipelineLength}}
+	full := &throttle{creditCount: minCreditCount}
+	full.addUsage(1, testSlot, pipelineLength)
+	c.throttles[c.owners[testSlot].Owner] = full
 	if isHeavyRefused, isLightRefused := c.shouldRefuse(1, testSlot), c.shouldRefuse(2, testSlot); !isHeavyRefused || isLightRefused {
 		t.Errorf("isHeavyRefused is %t and isLightRefused is %t; expected true and false", isHeavyRefused, isLightRefused)
 	}
@@ -138,6 +140,22 @@ func TestRefusalOfLateCommandStartsNoThrottle(t *testing.T) {
 		s.expectOutcome(s.submitWrite(1), ReplyOverloaded.Data, tickInterval)
 		if count := len(s.nodes[0].core.throttles); count != expectedCount {
 			t.Errorf("the refusal of a command with a timeout of %v started %d throttles; expected %d", timeout, count, expectedCount)
+		}
+	}
+}
+
+func TestThrottlePassesQuietSlotsBesideAHotOne(t *testing.T) {
+	const hotCount, quietCount, sharedSession = 500, 500, 1000
+	c, full := newSimulation(t).nodes[0].core, &throttle{creditCount: hotCount}
+	for session := range uint64(hotCount) {
+		full.addUsage(session, 0, 1)
+	}
+	for slot := range uint16(1 + quietCount) {
+		c.throttles[c.owners[slot].Owner] = full
+		if isRefused := c.shouldRefuse(sharedSession, slot); isRefused != (slot == 0) {
+			t.Fatalf("isRefused is %t for slot %d; expected only slot 0 to be refused", isRefused, slot)
+		} else if !isRefused {
+			full.addUsage(sharedSession, slot, 1)
 		}
 	}
 }

@@ -88,6 +88,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: computeMasterSeed(accepted.RemoteAddr()),
 		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
+	c.inputWait.endWait()
 	c.outputWait.endWait()
 	c.arrivals.startBacklog(c.startTime) // The socket has no time for the requests that a TLS handshake has read.
 	c.requests = resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})

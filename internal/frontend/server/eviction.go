@@ -15,8 +15,7 @@ const (
 	evictionInterval = stallThreshold / 4
 )
 
-// clientWait holds the age of a connection at which the node began to wait for its client, or notWaiting. The zero
-// value is the wait for the first request.
+// clientWait holds the age of a connection at which the node began to wait for its client, or notWaiting.
 type clientWait struct{ startAge atomic.Int64 }
 
 const notWaiting = 1<<63 - 1

@@ -57,15 +57,18 @@ func (q *idleQueue) clearCandidates() {
 	q.candidates, q.isBuilt = nil, false
 }
 
-// listIdleCandidates returns the connections without a reply for ReadTimeout, the longest idle first. A client that
+// listIdleCandidates returns the connections without a first reply for stallThreshold, and then those without
+// a reply for ReadTimeout, the longest idle first. A client that
 // reconnects may continue a transaction without its WATCH. So connections in a transaction come last, and only
 // those that exceed half of MaxConnectionCount.
 func (s *Server) listIdleCandidates() []idleCandidate {
-	var stateless, inTransaction []idleCandidate
+	var unused, stateless, inTransaction []idleCandidate
 	now := time.Now()
 	for _, client := range s.listConnections() {
 		age := client.lastReplyAge.Load()
 		switch candidate := (idleCandidate{client, age, now.Sub(client.startTime) - time.Duration(age)}); {
+		case age == 0 && candidate.idleDuration >= stallThreshold && !client.hasTransaction.Load():
+			unused = append(unused, candidate)
 		case candidate.idleDuration < s.options.ReadTimeout:
 		case client.hasTransaction.Load():
 			inTransaction = append(inTransaction, candidate)
@@ -73,10 +76,10 @@ func (s *Server) listIdleCandidates() []idleCandidate {
 			stateless = append(stateless, candidate)
 		}
 	}
-	for _, candidates := range [][]idleCandidate{stateless, inTransaction} {
+	for _, candidates := range [][]idleCandidate{unused, stateless, inTransaction} {
 		slices.SortFunc(candidates, func(a, b idleCandidate) int { return cmp.Compare(b.idleDuration, a.idleDuration) })
 	}
-	return append(stateless, inTransaction[:max(0, len(inTransaction)-s.options.MaxConnectionCount/2)]...)
+	return slices.Concat(unused, stateless, inTransaction[:max(0, len(inTransaction)-s.options.MaxConnectionCount/2)])
 }
 
 // stopInputIfIdle ends the input unless a request has entered the pipeline since the reply at lastReplyAge. The

@@ -126,19 +126,36 @@ func TestReadTimeoutDisconnectsOnlyStalledClients(t *testing.T) {
 
 func TestStalledClientsGiveUpTheirDescriptors(t *testing.T) {
 	testutil.SkipIfShort(t)
-	for _, input := range []string{"", "*1\r\n"} {
-		options := newTestOptions()
-		options.MaxConnectionCount, options.ReadTimeout = 8, time.Hour
-		server := startServer(t, options)
-		idle := server.connectClient()
-		idle.runScript("PING => PONG")
-		for range options.MaxConnectionCount - 2 {
-			server.connectClient().sendBytes([]byte(input))
-		}
-		server.connectClient().runScript("PING => PONG")
-		waitUntil(t, "a quarter of the connections is free", func() bool { return server.GetConnectionCount() <= 6 })
-		server.connectClient().runScript("PING => PONG")
-		idle.runScript("PING => PONG")
+	options := newTestOptions()
+	options.MaxConnectionCount, options.ReadTimeout = 8, time.Hour
+	server := startServer(t, options)
+	idle := server.connectClient()
+	idle.runScript("PING => PONG")
+	for range options.MaxConnectionCount - 2 {
+		server.connectClient().sendBytes([]byte("*1\r\n"))
+	}
+	server.connectClient().runScript("PING => PONG")
+	waitUntil(t, "a quarter of the connections is free", func() bool { return server.GetConnectionCount() <= 6 })
+	server.connectClient().runScript("PING => PONG")
+	idle.runScript("PING => PONG")
+}
+
+func TestUnusedConnectionsAreReplacedOnlyAtTheLimit(t *testing.T) {
+	options := newTestOptions()
+	options.MaxConnectionCount, options.ReadTimeout = 8, time.Hour
+	server := startServer(t, options)
+	idle := server.connectClient()
+	idle.runScript("PING => PONG")
+	pool := make([]*testClient, options.MaxConnectionCount-1)
+	for index := range pool {
+		pool[index] = server.connectClient()
+	}
+	waitUntil(t, "the pool can be replaced", func() bool { return len(server.listIdleCandidates()) == len(pool) })
+	server.evictStalledClients()
+	server.connectClient().runScript("PING => PONG")
+	pool[0].expectClosed()
+	for _, client := range append(pool[1:], idle) {
+		client.runScript("PING => PONG")
 	}
 }
 

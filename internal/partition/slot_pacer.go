@@ -1,0 +1,97 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+)
+
+const (
+	// The replica is congested while its uninterrupted work and the wait of its clients for a thread exceed maxUncongestedDelay.
+	maxUncongestedDelay = 10 * time.Millisecond
+	// targetCongestion is the fraction of the time for which it may be so. A lower one trades goodput for latency.
+	targetCongestion = 0.35
+	// slotRateGain is the relative change of the rate in one window, for each unit of deviation from targetCongestion.
+	slotRateGain = 0.1
+	// The rate does not fall while the started cost is below drainingRatio of the finished cost, since the backlog is then shrinking.
+	drainingRatio = 0.85
+	// A slot may always have minSlotShare of the started cost. An overload by many slots is thus left to the limiter.
+	minSlotShare = 0.125
+	// minSlotRate is in units a second.
+	minSlotRate = 100
+	// rateSmoothing is the weight of one window in a mean rate, and that of the peers' rates in slotRate.
+	rateSmoothing = 0.25
+)
+
+// slotPacer limits the rate of each slot during an overload of the processors. The limiter alone keeps a backlog at
+// every replica, behind which the other slots would wait. See journal/design/hot-slot-isolation.md.
+type slotPacer struct {
+	// nextStartTimes is nil while no slot is paced.
+	nextStartTimes *[slotmap.SlotCount]time.Duration
+	// The rates are in units a second. slotRate is the limit, and the others are means over all slots.
+	slotRate, startRate, finishRate float64
+	// pacingEnd is extended by each saturated window and each delayed operation.
+	pacingEnd time.Duration
+
+	// These describe the current window.
+	startedCost, finishedCost int
+	congestedDuration         time.Duration
+	hasDelayed                bool
+
+	windowStart, lastStepEnd, workStart time.Duration
+	hasWork                             bool
+}
+
+// canStart allows a burst of maxBusyPeriod, so that a long step does not lower the rate.
+func (s *slotPacer) canStart(now time.Duration, slot uint16) bool {
+	return s.nextStartTimes == nil || s.nextStartTimes[slot] <= now+maxBusyPeriod
+}
+
+func (s *slotPacer) chargeSlot(now time.Duration, slot uint16, cost int) {
+	if s.startedCost += cost; s.nextStartTimes != nil {
+		s.nextStartTimes[slot] = max(s.nextStartTimes[slot], now) + min(time.Duration(float64(cost)/s.slotRate*float64(time.Second)), targetStepDelay)
+	}
+}
+
+// recordStep notes one step of the loop. hasWork means that it has left work to the next step or to the executor.
+func (s *slotPacer) recordStep(start, end time.Duration, hasWork bool, queueDelay time.Duration) {
+	if !s.hasWork {
+		s.workStart = start
+	}
+	if delay := end - s.workStart + queueDelay; delay > maxUncongestedDelay {
+		s.congestedDuration += min(end-s.lastStepEnd, delay-maxUncongestedDelay)
+	}
+	s.lastStepEnd, s.hasWork = end, hasWork
+}
+
+// adjustRate ends a window that is complete. shareRate is Replica.ShareSlotRate. The sites average their rates, so
+// they get equal shares, and one site's noise has little effect.
+func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64) {
+	now, window := s.lastStepEnd, s.lastStepEnd-s.windowStart
+	if window < limiterWindow {
+		return
+	}
+	congestion, hasDelayed := float64(s.congestedDuration)/float64(window), s.hasDelayed && s.nextStartTimes != nil
+	s.startRate += rateSmoothing * (float64(s.startedCost)/window.Seconds() - s.startRate)
+	s.finishRate += rateSmoothing * (float64(s.finishedCost)/window.Seconds() - s.finishRate)
+	s.windowStart, s.startedCost, s.finishedCost, s.congestedDuration, s.hasDelayed = now, 0, 0, 0, false
+	if isSaturated || hasDelayed {
+		s.pacingEnd = now + maxAdmissionWait
+	}
+	switch {
+	case now >= s.pacingEnd:
+		s.nextStartTimes = nil
+	case s.nextStartTimes == nil:
+		s.nextStartTimes, s.slotRate = new([slotmap.SlotCount]time.Duration), s.finishRate
+	case congestion < targetCongestion || s.startRate > drainingRatio*s.finishRate || s.slotRate > s.finishRate:
+		s.slotRate *= 1 + slotRateGain*(targetCongestion-congestion)
+	}
+	var reportedRate uint32
+	if hasDelayed {
+		reportedRate = uint32(s.slotRate)
+	}
+	if peerRate := shareRate(reportedRate); peerRate > 0 {
+		s.slotRate += rateSmoothing * (peerRate - s.slotRate)
+	}
+	s.slotRate = max(s.slotRate, minSlotShare*s.startRate, minSlotRate)
+}
