@@ -4,7 +4,7 @@
 // Execute applies a payload to a State at a position. The package does no I/O and reads no clock.
 //
 // Replicas execute proposals that share no KeyHash in different orders. Execute therefore accesses
-// only storage keys that belong to a declared KeyHash (see storagekey.go), and never scans.
+// only storage keys that belong to a declared KeyHash or slot, and never scans.
 package command
 
 import (
@@ -51,6 +51,8 @@ type Operation struct {
 	ReturnsValues bool
 	// CopiesValues is set for a write that copies a whole stored value at each execution. It is not coded.
 	CopiesValues bool
+	// HasScript means that the operation may access any key of Slot.
+	HasScript bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.
@@ -80,6 +82,7 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
+	codec.Bool(c, &operation.HasScript)
 	codec.Unsigned(c, &operation.Partition)
 	slotmap.SerializeTable(c, &operation.Claims)
 	// codec.Slice would move the Coder to the heap, once for each operation.

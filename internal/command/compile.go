@@ -105,7 +105,7 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
 		ReturnsValues: returnsValues(&parsed), repeatedKeyCount: uint16(len(parsed.Words) - len(keys)),
-		isSingleSlot: isSingleSlot, scriptCost: compiled.scriptCost,
+		HasScript: isScriptCommand(spec), isSingleSlot: isSingleSlot, scriptCost: compiled.scriptCost,
 	}, nil
 }
 

@@ -20,6 +20,8 @@ type cachedScript struct {
 	compiled *script.Script
 	// hasTokenLiteral is set if source matches tokenLiteralPattern.
 	hasTokenLiteral bool
+	// needsSlot is set once a run has accessed a key outside KEYS.
+	needsSlot atomic.Bool
 	// cost is set by recordSteps, and valid if hasCost.
 	cost    atomic.Int32
 	hasCost atomic.Bool
@@ -43,13 +45,18 @@ func (c *ScriptCache) LoadScript(source []byte) (*script.Script, error) {
 	return cached.compiled, nil
 }
 
+// findEntry returns nil unless source is cached.
+func (c *ScriptCache) findEntry(source []byte) *cachedScript {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.bySource[string(source)]
+}
+
 func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, error) {
 	if c == nil {
 		c = new(ScriptCache)
 	}
-	c.mutex.RLock()
-	cached := c.bySource[string(source)]
-	c.mutex.RUnlock()
+	cached := c.findEntry(source)
 	if cached != nil {
 		return cached, nil
 	}

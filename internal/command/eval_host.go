@@ -39,6 +39,7 @@ var executedScripts ScriptCache
 type scriptTotals struct {
 	usage        script.Usage
 	writtenBytes int
+	needsRerun   bool // see prepareRerun
 	// abortError, unless nil, is the reply of the program, which then has no effect.
 	abortError error
 }
@@ -49,6 +50,7 @@ type scriptHost struct {
 	executor   *executor
 	sortedKeys [][]byte
 	isReadOnly bool
+	needsSlot  bool
 	callCount  int
 }
 
@@ -71,7 +73,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 		return errScriptWriteFlag
 	}
 	earlierSteps := x.scripts.usage.Steps
-	reply, err := x.runScript(cached.compiled, keys, scriptArguments)
+	reply, err := x.runScript(cached, keys, scriptArguments)
 	cached.recordSteps(x.scripts.usage.Steps - earlierSteps)
 	switch {
 	case err == nil:
@@ -90,10 +92,10 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	return err
 }
 
-func (x *executor) runScript(compiled *script.Script, keys, arguments [][]byte) (reply []byte, err error) {
+func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (reply []byte, err error) {
 	h := scriptHostPool.Get().(*scriptHost)
-	h.executor, h.callCount = x, 0
-	h.isReadOnly = compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
+	h.executor, h.callCount, h.needsSlot = x, 0, false
+	h.isReadOnly = cached.compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
 	h.sortedKeys = append(h.sortedKeys[:0], keys...)
 	slices.SortFunc(h.sortedKeys, bytes.Compare)
 
@@ -102,7 +104,7 @@ func (x *executor) runScript(compiled *script.Script, keys, arguments [][]byte) 
 	if x.isReading {
 		seed = uint64(x.now.earliest)
 	}
-	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
+	reply, err = h.runner.RunScript(nil, cached.compiled, &script.Invocation{
 		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),
 		Limits: script.Limits{Steps: maxScriptSteps - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
 	})
@@ -110,6 +112,9 @@ func (x *executor) runScript(compiled *script.Script, keys, arguments [][]byte) 
 	total.Steps += usage.Steps
 	total.MemoryBytes += usage.MemoryBytes
 
+	if h.needsSlot {
+		cached.needsSlot.Store(true)
+	}
 	h.executor = nil
 	clear(h.sortedKeys)
 	scriptHostPool.Put(h)
@@ -138,7 +143,7 @@ func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
 			return nil, errScriptWrittenSize
 		}
 	}
-	if err := h.checkDeclaredKeys(spec, arguments); err != nil {
+	if err := h.admitKeys(spec, arguments); err != nil {
 		return nil, err
 	}
 	switch reply = x.Call(arguments); {
@@ -150,23 +155,11 @@ func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
 	return reply, nil
 }
 
-// checkDeclaredKeys fails for a key outside KEYS, since only those order the script among its connection's requests.
-func (h *scriptHost) checkDeclaredKeys(spec *registry.Spec, arguments [][]byte) error {
-	indexes, _ := spec.AppendKeyIndexes(make([]int, 0, typicalKeyCount), arguments) // The parser reports the error.
-	for _, index := range indexes {
-		if _, isDeclared := slices.BinarySearchFunc(h.sortedKeys, arguments[index], bytes.Compare); !isDeclared {
-			return fmt.Errorf("ERR script accessed the key '%s', which is not in KEYS; it had no effect",
-				registry.QuoteText(arguments[index], registry.MaxQuotedBytes))
-		}
-	}
-	return nil
-}
-
 // runCheck evaluates a CHECK on the script's current state, and aborts the run unless it holds.
 func (h *scriptHost) runCheck(spec *registry.Spec, arguments [][]byte) (reply []byte, err error) {
 	check, err := parseCommand(spec, arguments)
 	if err == nil {
-		err = h.checkDeclaredKeys(spec, arguments)
+		err = h.admitKeys(spec, arguments)
 	}
 	if err == nil && !h.executor.loadEntry(bytes.Clone(check.Words[0])).MeetsConditions(&check) {
 		err = fmt.Errorf("CHECKFAILED %d %s", h.callCount-1, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes))

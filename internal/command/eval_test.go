@@ -36,6 +36,16 @@ func TestEval(t *testing.T) {
 			EVAL redis.call('TOKEN','a','t')redis.call('CHECK','a','EQ',1)redis.call('INCR','a') 1 a => -CHECKFAILED 1 a
 			SET a 1 => +OK
 			EVAL redis.call('TOKEN','a','t')redis.call('CHECK','a','EQ',1)redis.call('INCR','a') 1 a => -CHECKFAILED 1 a`,
+		"a key outside KEYS takes effect once": `
+			MULTI INCR {e}a; EVAL return(redis.pcall('INCR','{e}b')) 1 {e}a => *2 :1 :1
+			ONCE t EVAL redis.call('INCR',KEYS[1])return(redis.call('INCR','{e}b')) 1 {e}a => :2
+			ONCE t EVAL redis.call('INCR',KEYS[1])return(redis.call('INCR','{e}b')) 1 {e}a => :2
+			EVAL_RO return(redis.call('MGET','{e}a','{e}b')) 1 {e} => *2 2 2`,
+		"a hold outside KEYS refunds its counter": `
+			SET {e}n 5 => +OK
+			EVAL redis.call('DECR','{e}n')redis.call('SET','{e}h',1,'PX',500)redis.call('ONEXPIRE','{e}h','{e}n',1)return(1) 1 {e} => :1
+			advance 1s
+			EVAL_RO return{redis.call('GET',KEYS[1]),redis.call('EXISTS','{e}h')} 1 {e}n => *2 5 :0`,
 		"scripts without keys": `
 			MULTI EVAL return(1) 0; EVAL_RO return(#redis.call('TIME')) 0 => *2 :1 :2
 			MULTI SET a 1; EVAL return(1) 0 => *2 +OK :1
@@ -43,8 +53,9 @@ func TestEval(t *testing.T) {
 		"a failed CHECK undoes the writes": `
 			EVAL redis.call('SET','a',1)redis.pcall('CHECK','a','NE',1) 1 a => -CHECKFAILED 1 a
 			EXISTS a => :0`,
-		"an undeclared key undoes the transaction": `
-			MULTI SET {e}a 1; EVAL redis.pcall('GET','{e}b') 1 {e}a => -ERR script accessed the key '{e}b', which is not in KEYS; it had no effect
+		"a key of another slot undoes the transaction": `
+			EVAL redis.pcall('GET','b') 0 => -ERR script accessed the key 'b', which is not in the hash slot of KEYS; it had no effect
+			MULTI SET {e}a 1; EVAL redis.pcall('GET','b') 1 {e}a => -ERR script accessed the key 'b', which is not in the hash slot of KEYS; it had no effect
 			EXISTS {e}a => :0`,
 	})
 }

@@ -97,7 +97,7 @@ func (h *scriptHost) verifyToken(spec *registry.Spec, arguments [][]byte) (reply
 	x := h.executor
 	token, err := spec.ParseToken(spec, arguments)
 	if err == nil {
-		err = h.checkDeclaredKeys(spec, arguments)
+		err = h.admitKeys(spec, arguments)
 	}
 	if err == nil && (x.scripts.writtenBytes > 0 || !bytes.Equal(x.program.tokenKey, rowformat.BuildTokenKey(slotmap.GetSlot(token.Key), token.Name))) {
 		err = errScriptToken

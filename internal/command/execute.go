@@ -51,6 +51,8 @@ type executor struct {
 	// copiedBytes counts toward maxCopiedBytes.
 	copiedBytes int
 	scripts     scriptTotals
+	// lateKeys are the keys outside KEYS whose expiry or tombstone a script has met. loadKeys loads them too.
+	lateKeys [][]byte
 	// failure is the error of the first row that could not be decoded.
 	failure error
 
@@ -97,6 +99,7 @@ func (x *executor) returnToPool() {
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
 	x.version, x.nonceCount = 0, 0
+	x.lateKeys = nil
 	executorPool.Put(x)
 }
 
@@ -205,10 +208,13 @@ func (x *executor) executeProgram() (isApplied bool) {
 		return false
 	}
 	x.loadKeys()
-	if isApplied = x.evaluateWatches() && x.evaluateChecks() && x.evaluateSettlement(); isApplied {
-		if isApplied = x.runInstructions(); !isApplied {
-			x.discardEntries()
-			x.loadKeys()
+	for runCount := 1; x.evaluateWatches() && x.evaluateChecks() && x.evaluateSettlement(); runCount++ {
+		if isApplied = x.runInstructions() && !x.scripts.needsRerun; isApplied {
+			break
+		}
+		x.discardEntries()
+		if x.loadKeys(); !x.prepareRerun(runCount) {
+			break
 		}
 	}
 	if x.undeclared != nil || x.failure != nil {
@@ -227,8 +233,8 @@ func (x *executor) discardEntries() {
 
 // loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.
 func (x *executor) loadKeys() {
-	counters := x.fetchUnlistedCounters()
-	if !x.program.isTransaction && !hasTrait(&x.program.instructions[0], registry.TraitVariadic) && counters == nil {
+	unlisted := x.appendLateEntries(x.fetchUnlistedCounters())
+	if !x.program.isTransaction && !hasTrait(&x.program.instructions[0], registry.TraitVariadic) && unlisted == nil {
 		return // one key, which the instruction loads before anything else
 	}
 	entries := x.fetchProgramEntries()
@@ -241,8 +247,8 @@ func (x *executor) loadKeys() {
 	for _, e := range entries {
 		x.applyExpiry(e)
 	}
-	for _, counter := range counters {
-		x.applyExpiry(counter)
+	for _, e := range unlisted {
+		x.applyExpiry(e)
 	}
 }
 

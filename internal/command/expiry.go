@@ -62,7 +62,7 @@ func (x *executor) isDeclared(hash order.KeyHash) bool {
 		x.sortedDeclared = sortDistinct(append(x.sortedDeclared, x.declared...))
 	}
 	_, isFound := slices.BinarySearch(x.sortedDeclared, hash)
-	return isFound
+	return isFound || x.declaresScriptSlot()
 }
 
 // findUndeclaredKeys returns DryRun.UndeclaredKeys.

@@ -42,7 +42,14 @@ func hashOwner(storageKey []byte) order.KeyHash {
 }
 
 func (s *guardedState) checkDeclared(storageKey []byte) {
-	if storageKey[0] != 'p' && !slices.Contains(s.declared, hashOwner(storageKey)) { // A page is reached only through a declared row.
+	if storageKey[0] == 'p' { // A page is reached only through a declared row.
+		return
+	}
+	row := storageKey
+	if row[0] == 'x' {
+		row = row[9:]
+	}
+	if !slices.Contains(s.declared, hashOwner(storageKey)) && (len(row) < rowformat.SlotPrefixBytes || !slices.Contains(s.declared, order.GetSlotKey(rowformat.DecodeSlot(row)))) {
 		s.t.Fatalf("Execute accessed the undeclared row %q", storageKey)
 	}
 }

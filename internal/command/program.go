@@ -72,6 +72,7 @@ type encodedInstructions struct {
 	count         int
 	returnsValues bool
 	copiesValues  bool
+	hasScript     bool
 	// counters has the hash of each counter for which hasUnlistedCounter holds.
 	counters []order.KeyHash
 }
@@ -85,6 +86,7 @@ func (p *program) addInstruction(i *registry.Instruction) {
 	p.serializeInstruction(encoder, i)
 	p.added.encoded, p.added.count = encoder.GetBytes(), p.added.count+1
 	p.added.returnsValues, p.added.copiesValues = p.added.returnsValues || returnsValues(i), p.added.copiesValues || copiesValue(i)
+	p.added.hasScript = p.added.hasScript || hasTrait(i, registry.TraitScript)
 	if hasUnlistedCounter(i) {
 		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
 	}
@@ -327,6 +329,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 		keys = append(keys, order.HashKey(counter))
 	}
 	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload(), scriptCost: p.scriptCost}
+	operation.HasScript = p.added.hasScript || len(p.instructions) > 0 && hasTrait(&p.instructions[0], registry.TraitScript)
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })

@@ -50,7 +50,7 @@ func (p *Partition) findUndeclaredKeys(payloads [][]byte) [][]order.KeyHash {
 	var expiries command.ImmediateExpiries
 	for index, payload := range payloads {
 		undeclaredKeys[index] = slices.Concat(p.getDryRunner().DryRunWrite(now, payload).UndeclaredKeys, pending.AddPayload(now, payload),
-			p.retriedRefunds.FindCounters(payload), p.concurrentRefunds.FindImmediateCounters(now, payload, &expiries))
+			p.retriedRefunds.FindCounters(payload), p.concurrentRefunds.FindImmediateCounters(now, payload, &expiries), command.PredictSlotKeys(payload))
 	}
 	return undeclaredKeys
 }

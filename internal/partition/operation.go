@@ -123,6 +123,9 @@ func (p *Partition) startOperation(submitted *submission) {
 		dryRun = p.getDryRunner().DryRunWrite(p.interval.Earliest, operation.Payload)
 		submitted.declareUndeclaredKeys(&dryRun)
 	}
+	if operation.HasScript {
+		operation.Keys = slices.Concat(operation.Keys, command.PredictSlotKeys(operation.Payload))
+	}
 	started := p.allocateOperation()
 	started.charge = p.admission.chargeDryRun(submitted, dryRun)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
@@ -141,8 +144,9 @@ func (p *Partition) startOperation(submitted *submission) {
 		Deadline: submitted.deadline,
 		Done:     started.finish,
 
-		IsReturnable: true,
-		IsAbandoned:  operation.IsAbandoned,
+		MayBecomeSlotWide: operation.HasScript,
+		IsReturnable:      true,
+		IsAbandoned:       operation.IsAbandoned,
 	})
 }
 

@@ -126,6 +126,9 @@ type Options struct {
 	// FindUndeclaredKeys returns, for each of payloads, the further keys that Execute would need if they ran now, in that order.
 	// It is only a hint, may be nil, and may be called during RunBatch.
 	FindUndeclaredKeys func(payloads [][]byte) [][]order.KeyHash
+	// ListSlots returns the distinct hash slots of the keys of a payload. A proposal without any is ordered as if it had all.
+	// It is called only once a request or proposal is or may become slot-wide, and may be called during RunBatch.
+	ListSlots func(payload []byte) []uint16
 	// ObserveUndeclared receives, on the loop, each payload of any site that lacked keys, and so may be proposed again. It may be nil.
 	ObserveUndeclared func(payload []byte)
 	// ObserveConcurrent is the same for other writes that may precede a retry: voided ones (rule 8), and those queued on its keys.
@@ -182,6 +185,8 @@ type Request struct {
 	Payload []byte
 	// IsBackground marks a write for which no client waits, so its site does not count it as traffic.
 	IsBackground bool
+	// MayBecomeSlotWide marks a payload for which Execute can return a slot key. The session's order then covers that slot.
+	MayBecomeSlotWide bool
 	// IsReturnable allows OutcomeReturned.
 	IsReturnable bool
 	// IsAbandoned, unless it is nil, is called before each attempt. If it reports true, the request gets OutcomeReturned.

@@ -88,7 +88,7 @@ func (s *scheduler) clearByEarlyVotes() (clearedCount uint64) {
 			return true
 		}
 		// Early votes exclude neither a global proposal, which has other keys, nor one of an earlier epoch.
-		if !s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition()) && p.isClearedByEarlyVotes() {
+		if !s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition()) && !isSlotWide(p.keys) && p.isClearedByEarlyVotes() {
 			p.isCleared = true
 			s.offerCandidate(p)
 			clearedCount++

@@ -73,7 +73,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 			if p.timestamp > result.truncationPosition {
 				switch p.decideByCensus(members, keyCloses) {
 				case knowledge.VerdictUndecided:
-					for _, key := range p.keys {
+					for _, key := range p.listBlockingKeys() {
 						undecided[key] = min(cmp.Or(undecided[key], p.timestamp), p.timestamp)
 					}
 				case knowledge.VerdictAbort:
@@ -139,7 +139,7 @@ func (e *epoch) commitsSuccessor(sealed *seal, timestamps map[order.KeyHash]orde
 		s := &e.streams[index]
 		for number, p := range s.getProposalsAfter(s.countStable(stable)) {
 			isCommitted, _ := sealed.getDecision(p.stream.id, number, p.timestamp)
-			if isCommitted && slices.ContainsFunc(p.keys, func(key order.KeyHash) bool { return cmp.Or(timestamps[key], p.timestamp) < p.timestamp }) {
+			if isCommitted && slices.ContainsFunc(p.listClosedKeys(), func(key order.KeyHash) bool { return cmp.Or(timestamps[key], p.timestamp) < p.timestamp }) {
 				return true
 			}
 		}
@@ -163,7 +163,7 @@ func (e *epoch) collectKeyCloses(stable order.Position) keyCloses {
 			if early == 0 {
 				continue
 			}
-			for _, key := range p.keys {
+			for _, key := range p.listClosedKeys() {
 				bySite := closes[key]
 				if bySite == nil {
 					bySite = new([knowledge.MaxSites]order.Timestamp)
@@ -181,7 +181,7 @@ func (e *epoch) collectKeyCloses(stable order.Position) keyCloses {
 // findBlockers returns the sites that, by the integrated vote logs, will never accept p.
 func (p *proposal) findBlockers(closes keyCloses) knowledge.SiteSet {
 	closers := p.stream.findClosers(p.timestamp)
-	for _, key := range p.keys {
+	for _, key := range p.listBlockingKeys() {
 		for site, bySite := 0, closes[key]; bySite != nil && site < knowledge.MaxSites; site++ {
 			if bySite[site] >= p.timestamp {
 				closers = closers.With(knowledge.Site(site))

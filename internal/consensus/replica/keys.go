@@ -55,6 +55,7 @@ type keyTable struct {
 	highestClose order.Position
 	// lastConflict is the position of the last proposal that joined another in a queue.
 	lastConflict order.Position
+	slots        slotQueues
 }
 
 // maxFreeKeyStates bounds the states kept for reuse. Further ones are left to the garbage collector.
@@ -123,6 +124,9 @@ func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 		}
 		t.insertProposal(state, queued)
 	}
+	if len(t.slots.activeKeys) > 0 || isSlotWide(p.keys) {
+		t.enqueueOnSlots(queued, now)
+	}
 }
 
 func (t *keyTable) rebuildOwners(bucketCount int) {
@@ -174,6 +178,9 @@ func (t *keyTable) dequeue(p *proposal, offer func(*proposal)) {
 	}
 	t.owners.removeArrival(p.arrivalNumber)
 	t.keyCount -= len(p.keys)
+	if len(t.slots.activeKeys) > 0 {
+		t.slots.removeActiveKeys(p)
+	}
 	for _, state := range p.keyStates {
 		if !p.isRead {
 			state.writeCount--
@@ -241,6 +248,9 @@ func (t *keyTable) getClose(p *proposal, stable order.Position) order.Position {
 	if !stable.IsBefore(t.highestClose) {
 		return highest
 	}
+	if isSlotWide(p.keys) {
+		return t.highestClose
+	}
 	for _, hash := range p.keys {
 		if state := t.states.Find(uint64(hash), nil); state != nil && highest.IsBefore(state.closed) {
 			highest = state.closed
@@ -259,9 +269,9 @@ func (t *keyTable) closeKeys(p *proposal) {
 	}
 }
 
-// isContended reports whether a key of the pending proposal p had a conflict recently.
+// isContended reports whether a key of the pending proposal p had a conflict recently, or may have one with a slot-wide proposal.
 func (t *keyTable) isContended(p *proposal, now time.Duration) bool {
-	return slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return now < state.contendedUntil })
+	return isSlotWide(p.keys) || now < t.slots.contendedUntil || slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return now < state.contendedUntil })
 }
 
 // getQueue returns the queue of a key, which is empty for most keys.

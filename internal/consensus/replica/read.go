@@ -238,7 +238,7 @@ func (r *Replica) completeBarrier(b *barrier) {
 				continue
 			}
 			if len(q.Keys) == 0 || !slices.Equal(q.Keys, limitKeys) {
-				limit, limitKeys = r.findReadLimit(b, readUpperBound, q.Keys), q.Keys
+				limit, limitKeys = r.findReadLimit(b, readUpperBound, r.listAwaitedKeys(q)), q.Keys
 			}
 			w := waitingRead{q, limit, batchLimit}
 			if limit.IsBefore(q.snapshotPosition) {
@@ -385,7 +385,7 @@ func (r *Replica) refuseRead(q *request, status ClaimStatus) bool {
 
 // answerRead takes the results of evaluateRead.
 func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
-	if !ok || r.reads.watches.hasChanged(q) {
+	if !ok || r.reads.watches.hasChanged(q) || r.hasChangedSlot(q) {
 		r.repeatRead(q)
 		return
 	}
@@ -413,7 +413,7 @@ func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
 	if !r.positions.stable.IsBefore(w.limit) {
 		return true
 	}
-	return len(w.request.Keys) > 0 && !slices.ContainsFunc(w.request.Keys, func(key order.KeyHash) bool {
+	return len(w.request.Keys) > 0 && !slices.ContainsFunc(r.listAwaitedKeys(w.request), func(key order.KeyHash) bool {
 		queue := r.scheduler.keys.getQueue(key)
 		return len(queue) > 0 && !w.limit.IsBefore(queue[0].position)
 	})

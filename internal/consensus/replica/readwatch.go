@@ -21,12 +21,15 @@ type readWatches struct {
 	keys map[order.KeyHash]keyWatch
 	// restoredAfter is the last barrier that was sent before a snapshot replaced all keys.
 	restoredAfter barrierNumber
+	// slotsChangedAfter has, by slot key, the last barrier before a change by a slot-wide proposal. anySlotChangedAfter is its maximum.
+	slotsChangedAfter   map[order.KeyHash]barrierNumber
+	anySlotChangedAfter barrierNumber
 }
 
 // startWatch may be repeated for a later barrier.
 func (w *readWatches) startWatch(q *request, number barrierNumber) {
 	if w.keys == nil {
-		w.keys = map[order.KeyHash]keyWatch{}
+		w.keys, w.slotsChangedAfter = map[order.KeyHash]keyWatch{}, map[order.KeyHash]barrierNumber{}
 	}
 	if q.watchedAfter == 0 {
 		w.addReadCount(q.Keys, 1)
@@ -53,6 +56,12 @@ func (w *readWatches) addReadCount(keys []order.KeyHash, delta int) {
 }
 
 func (w *readWatches) recordChange(keys []order.KeyHash, lastBarrier barrierNumber) {
+	if len(w.keys) == 0 {
+		return
+	}
+	for _, slotKey := range order.SelectSlotKeys(keys) {
+		w.slotsChangedAfter[slotKey], w.anySlotChangedAfter = lastBarrier, lastBarrier
+	}
 	for _, key := range keys {
 		if watch, isWatched := w.keys[key]; isWatched {
 			w.keys[key] = keyWatch{watch.readCount, lastBarrier}
@@ -78,7 +87,7 @@ func (r *Replica) watchReads(b *barrier) {
 
 // expectsChange reports whether q reads several keys, one of which has a pending write. A barrier would only delay its proposal.
 func (r *Replica) expectsChange(q *request) bool {
-	return len(q.Keys) > 1 && slices.ContainsFunc(q.Keys, func(key order.KeyHash) bool {
+	return len(q.Keys) > 1 && slices.ContainsFunc(r.listAwaitedKeys(q), func(key order.KeyHash) bool {
 		return slices.ContainsFunc(r.scheduler.keys.getQueue(key), func(p queuedProposal) bool { return !p.isRead })
 	})
 }

@@ -37,6 +37,7 @@ type request struct {
 	isReturned             bool // with OutcomeReturned
 	hasConflict            bool
 	needsUndeclaredKeys    bool // see declareUndeclaredKeys
+	hasSlotPredecessors    bool // see listAttemptKeys
 	isInBatch              bool // as a readTask
 	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
 	watchedAfter     barrierNumber
@@ -45,6 +46,7 @@ type request struct {
 	wasOffloaded bool
 	// isReusable marks a finished barrier read to which only timeouts refers.
 	isReusable bool
+	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
 }
 
 // Submit starts a request. The replica keeps its Keys and Payload.
@@ -62,7 +64,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
 	r.cadence.scheduleMessages(r.site)
-	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) || r.expectsChange(q) {
+	if !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) || r.expectsChange(q) {
 		r.convertToProposal(q)
 		return
 	}
@@ -182,7 +184,7 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	r.scheduler.keys.prefetchSlots(q.Keys)
 	s.assigned++
 	q.attempt = &proposal{
-		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: payload,
+		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.listAttemptKeys(), payload: payload,
 		stream: s, sequence: s.assigned, request: q,
 	}
 	q.attemptCount++

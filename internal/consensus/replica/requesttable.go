@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -28,6 +27,7 @@ type requestTable struct {
 	burstEnd           time.Duration // see DetectBurst
 	lastNumber         uint64
 	count, byteCount   int
+	slots              slotOrder
 }
 
 // hashSessionKey is distinct for the keys of one session.
@@ -55,6 +55,9 @@ func (t *requestTable) removeRequest(q *request) {
 		for _, key := range q.Keys {
 			t.sessions.Remove(hashSessionKey(q.Session, key), q)
 		}
+		if t.slots.leaderCount > 0 {
+			t.slots.removeRequest(q)
+		}
 	}
 	t.count--
 	t.byteCount -= len(q.Payload)
@@ -75,7 +78,7 @@ func (t *requestTable) addUnassigned(q *request) {
 // sortUnassigned restores the order of submission.
 func (t *requestTable) sortUnassigned() {
 	if !t.isUnassignedSorted {
-		slices.SortFunc(t.unassigned, func(a, b *request) int { return cmp.Compare(a.number, b.number) })
+		slices.SortFunc(t.unassigned, compareNumbers)
 		t.isUnassignedSorted = true
 	}
 }
@@ -118,6 +121,9 @@ func (t *requestTable) linkPredecessors(q *request) {
 		return
 	}
 	t.prefetchSessionSlots(q)
+	if q.MayBecomeSlotWide || t.slots.leaderCount > 0 {
+		t.linkSlotPredecessors(q)
+	}
 	for _, key := range q.Keys {
 		hash := hashSessionKey(q.Session, key)
 		predecessor := t.sessions.Find(hash, func(other *request) bool { return other.Session == q.Session })
@@ -126,9 +132,14 @@ func (t *requestTable) linkPredecessors(q *request) {
 			continue
 		}
 		t.sessions.Remove(hash, predecessor)
-		if count := len(predecessor.successors); count == 0 || predecessor.successors[count-1] != q {
-			q.predecessors = append(q.predecessors, predecessor)
-			predecessor.successors = append(predecessor.successors, q)
-		}
+		q.addPredecessor(predecessor)
+	}
+}
+
+// addPredecessor may be repeated for the last submitted request.
+func (q *request) addPredecessor(predecessor *request) {
+	if count := len(predecessor.successors); count == 0 || predecessor.successors[count-1] != q {
+		q.predecessors = append(q.predecessors, predecessor)
+		predecessor.successors = append(predecessor.successors, q)
 	}
 }

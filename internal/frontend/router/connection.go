@@ -44,14 +44,14 @@ func (c *Connection) BlockKeys(keys []order.KeyHash) {
 	c.hasBlockedKeys.Store(true)
 }
 
-// IsBlocked reports whether an operation on keys must be refused. It is false for a nil Connection.
-func (c *Connection) IsBlocked(keys []order.KeyHash) bool {
+// IsBlocked reports whether operation must be refused. It is false for a nil Connection.
+func (c *Connection) IsBlocked(operation *command.Operation) bool {
 	if c == nil || !c.hasBlockedKeys.Load() {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.ContainsFunc(keys, func(key order.KeyHash) bool { return c.blockedKeys[key] })
+	return slices.ContainsFunc(listConflictingKeys(operation), func(key order.KeyHash) bool { return c.blockedKeys[key] })
 }
 
 // ReleaseKeys must precede each sending of replies, of which unknownCount answer a write with ReplyUnknown. It unblocks

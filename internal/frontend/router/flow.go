@@ -45,7 +45,7 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
 		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
 		c.sendReply(from, ReplyOverloaded)
-	case from.connection.IsBlocked(operation.Keys):
+	case from.connection.IsBlocked(&submitted.operation):
 		c.sendReply(from, replyBehindUnknown)
 	case from.link != nil || from.isAddressed:
 		c.startRequest(session, &submitted)
@@ -297,7 +297,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 	}
 	laterKeys := map[order.KeyHash]bool{}
 	for _, r := range slices.Backward(requests) {
-		isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
+		isOvertaken := slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool { return laterKeys[key] })
 		switch {
 		case r.state == stateReturned && isOvertaken:
 			c.answerRequest(r, r.getReturnRefusal())
@@ -310,7 +310,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			r.state = stateWaiting
 		}
 		if r.state == stateAnswered && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
-			for _, key := range r.operation.Keys {
+			for _, key := range listRecordedKeys(&r.operation) {
 				laterKeys[key] = true
 			}
 		}

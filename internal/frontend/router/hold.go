@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
@@ -24,18 +25,10 @@ type hold struct {
 	keys         map[order.KeyHash]struct{}
 }
 
-// hasAnyKey is false for a nil hold.
-func (h *hold) hasAnyKey(keys []order.KeyHash) bool {
-	return h != nil && slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+// conflictsWith is false for a nil hold.
+func (h *hold) conflictsWith(operation *command.Operation) bool {
+	return h != nil && slices.ContainsFunc(listConflictingKeys(operation), func(key order.KeyHash) bool {
 		_, isPresent := h.keys[key]
-		return isPresent
-	})
-}
-
-// hasCommonKey needs the keys of a compiled operation, which are sorted, as its second argument.
-func hasCommonKey(keys, sortedKeys []order.KeyHash) bool {
-	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		_, isPresent := slices.BinarySearch(sortedKeys, key)
 		return isPresent
 	})
 }
@@ -54,14 +47,14 @@ func (c *core) extendHold(session Session, keys []order.KeyHash) *hold {
 }
 
 func (c *core) holdTask(session Session, t *task) {
-	h := c.extendHold(session, t.operation.Keys)
+	h := c.extendHold(session, listRecordedKeys(&t.operation))
 	h.tasks = append(h.tasks, *t)
 	c.requestBytes += getChargedBytes(&t.operation)
 }
 
 func (c *core) awaitRequest(r *request) {
 	if r.hold == nil {
-		r.hold = c.extendHold(r.flow.key.session, r.operation.Keys)
+		r.hold = c.extendHold(r.flow.key.session, listRecordedKeys(&r.operation))
 		r.hold.awaitedCount++
 	}
 }
@@ -73,7 +66,7 @@ func (c *core) finishAwaitedRequest(r *request) {
 	h.awaitedCount--
 	if !r.isMoved {
 		c.refuseHeldTasks(h, replyOvertaken, func(t *task) bool {
-			return t.index < r.index && hasCommonKey(t.operation.Keys, r.operation.Keys)
+			return t.index < r.index && needsOrder(&t.operation, &r.operation)
 		})
 	}
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"math"
 	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // A write is lost if its link fails while it is outstanding. A replica may then still hold it, and propose it after a
@@ -13,11 +15,12 @@ import (
 type lostWrite struct {
 	task
 	session Session
+	keys    []order.KeyHash // from listRecordedKeys
 }
 
 // deferUnknownReply ends an outstanding write whose link has failed. The caller must advance the flow afterwards.
 func (c *core) deferUnknownReply(r *request) {
-	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session})
+	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation)})
 	c.requestBytes += getChargedBytes(&r.operation)
 	c.recordUnknownWrite(r, math.MaxUint64)
 	c.finishRequest(r)
@@ -30,12 +33,12 @@ func (c *core) answerLostWrites() {
 			return false
 		}
 		c.requestBytes -= getChargedBytes(&lost.operation)
-		c.blockSessionKeys(lost.session, lost.operation.Keys, c.taskCount)
+		c.blockSessionKeys(lost.session, lost.keys, c.taskCount)
 		c.sendReply(lost.requester, ReplyUnknown)
 		return true
 	})
 	for index := range c.lostWrites {
-		c.blockSessionKeys(c.lostWrites[index].session, c.lostWrites[index].operation.Keys, math.MaxUint64)
+		c.blockSessionKeys(c.lostWrites[index].session, c.lostWrites[index].keys, math.MaxUint64)
 	}
 	if len(c.lostWrites) == 0 {
 		c.lostWrites = nil

@@ -131,9 +131,12 @@ func (c *core) startParts(session Session, t *task, split func(command.Operation
 func (c *core) startOrHoldTask(session Session, t *task) {
 	if len(c.multiSlotReads) > 0 {
 		c.splitEarlierReads(session, t.operation.Keys)
+		if t.operation.HasScript {
+			c.splitReadsBeforeScript(session, &t.operation)
+		}
 	}
 	isOwnerKnown := t.operation.Claims[0].Version != 0 && c.placement.HasPartition(t.operation.Partition)
-	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].hasAnyKey(t.operation.Keys)) {
+	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].conflictsWith(&t.operation)) {
 		c.startRequest(session, t)
 	} else {
 		c.holdTask(session, t)

@@ -16,9 +16,10 @@ var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlie
 
 // recordUnknownWrite blocks the keys of r for its connection, and for the tasks of its session through lastIndex.
 func (c *core) recordUnknownWrite(r *request, lastIndex uint64) {
-	c.blockSessionKeys(r.flow.key.session, r.operation.Keys, lastIndex)
+	keys := listRecordedKeys(&r.operation)
+	c.blockSessionKeys(r.flow.key.session, keys, lastIndex)
 	if r.requester.connection != nil {
-		r.requester.connection.BlockKeys(r.operation.Keys)
+		r.requester.connection.BlockKeys(keys)
 	}
 }
 
@@ -29,7 +30,7 @@ func (c *core) blockSessionKeys(session Session, keys []order.KeyHash, lastIndex
 }
 
 func (c *core) isBehindUnknownWrite(r *request) bool {
-	return len(c.unknownWrites) > 0 && slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool {
+	return len(c.unknownWrites) > 0 && slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool {
 		return r.index <= c.unknownWrites[sessionKey{r.flow.key.session, key}]
 	})
 }

@@ -21,7 +21,7 @@ import (
 type unknownBackend chan func()
 
 func (b unknownBackend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
-	if connection.IsBlocked(operation.Keys) {
+	if connection.IsBlocked(&operation) {
 		done(router.ReplyNoQuorum.Data)
 		return
 	}
@@ -84,7 +84,7 @@ func TestUnknownWriteBlocksTransactionThatIsQueuedBehindIt(t *testing.T) {
 	waitUntil(t, "the reader waits", accepted.socket.IsInputEmpty)
 	answer()
 	client.expectReplies("UNKNOWN ...", "OK", "QUEUED")
-	if !accepted.routing.IsBlocked([]order.KeyHash{order.HashKey([]byte("a"))}) {
+	if !accepted.routing.IsBlocked(&command.Operation{Keys: []order.KeyHash{order.HashKey([]byte("a"))}}) {
 		t.Fatal("the key was released while a write on it was queued")
 	}
 	client.runScript("EXEC => NOQUORUM ...")
@@ -115,7 +115,7 @@ func TestUnknownWriteBlocksItsKeyWhileItsReplyIsUnsent(t *testing.T) {
 	answerLast()
 	answerFirst()
 	waitUntil(t, "the socket write has begun", func() bool { return accepted.lastReplyAge.Load() != 0 })
-	if !accepted.routing.IsBlocked([]order.KeyHash{order.HashKey([]byte("a"))}) {
+	if !accepted.routing.IsBlocked(&command.Operation{Keys: []order.KeyHash{order.HashKey([]byte("a"))}}) {
 		t.Fatal("the key was released before its UNKNOWN was sent")
 	}
 	client.expectReplies("UNKNOWN ...", "...", "UNKNOWN ...")

@@ -44,6 +44,9 @@ func newHistory(c *Cluster, keyCount int) history {
 func (h *history) addOperation(operation *Operation) []byte {
 	operation.number, operation.observedKeys = len(h.operations), operation.Keys
 	h.operations = append(h.operations, operation)
+	if operation.IsRead {
+		operation.observedKeys = operation.listOrderedKeys()
+	}
 	if len(operation.Keys) == 0 {
 		for key := range h.lists {
 			operation.observedKeys = append(operation.observedKeys, Key(key))
@@ -53,7 +56,7 @@ func (h *history) addOperation(operation *Operation) []byte {
 		operation.minLengths = append(operation.minLengths, len(h.lists[key]))
 	}
 	encoded := operation
-	if operation.IsRead {
+	if operation.IsRead && !operation.IsScript {
 		if h.lastRead == nil || !slices.Equal(h.lastRead.Keys, operation.Keys) || h.lastRead.NeedsProposal != operation.NeedsProposal {
 			h.lastRead = operation
 		}
@@ -126,7 +129,10 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 		}
 		write.indexes[key], h.lists[key] = len(list), append(list, write)
 	}
-	for _, key := range write.Keys {
+	for _, key := range write.listOrderedKeys() {
+		if !slices.Contains(keys, key) {
+			continue
+		}
 		if latest := h.updateLatest(write, key); latest != write {
 			c.failf("%v takes effect after its session's later %v", write, latest)
 		}
@@ -198,8 +204,8 @@ func (h *history) checkRead(read *Operation) {
 		}
 		for index, write := range h.lists[key] {
 			isSeen := index < length
-			if read.Session != 0 && write.session == read.session && slices.Contains(read.Keys, key) &&
-				slices.Contains(write.Keys, key) && isSeen != (write.number < read.number) {
+			if read.Session != 0 && write.session == read.session && slices.Contains(read.listOrderedKeys(), key) &&
+				slices.Contains(write.listOrderedKeys(), key) && isSeen != (write.number < read.number) {
 				c.failf("%v is out of session order with %v", read, write)
 			}
 			if !isSeen || len(write.indexes) == 1 {
@@ -212,7 +218,7 @@ func (h *history) checkRead(read *Operation) {
 			}
 		}
 	}
-	for _, key := range read.Keys {
+	for _, key := range read.listOrderedKeys() {
 		h.updateLatest(read, key)
 	}
 }

@@ -45,11 +45,15 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 	if m.NeedsTimeBoundsWitnesses(payload) && !operation.hasCheckedTimeBounds {
 		m.node.cluster.failf("site %d executes %v, whose stamp no other site has checked", m.node.site, operation)
 	}
+	missingKeys := operation.findMissingKeys(keys)
+	if operation.IsRead && missingKeys != nil {
+		return nil, missingKeys
+	}
 	if !operation.IsRead {
 		written := operation.Keys
 		if len(operation.UndeclaredKeys) > 0 && m.lengths[written[0]]%2 == 0 {
-			if slices.ContainsFunc(operation.UndeclaredKeys, func(key Key) bool { return !slices.Contains(keys, key) }) {
-				return nil, slices.Clone(operation.UndeclaredKeys)
+			if missingKeys != nil {
+				return nil, missingKeys
 			}
 			written = slices.Concat(written, operation.UndeclaredKeys)
 		}
@@ -79,7 +83,7 @@ func (m *machine) checkAccess() {
 func (m *machine) Read(payload []byte) (reply []byte, ok bool) {
 	m.checkAccess()
 	operation := m.history.getOperation(payload)
-	return m.encodeReply(operation), !operation.NeedsProposal
+	return m.encodeReply(operation), !operation.NeedsProposal && len(operation.UndeclaredKeys) == 0
 }
 
 // encodeReply encodes the length of each key that operation observes.

@@ -21,6 +21,9 @@ type Command struct {
 	// UndeclaredKeys, disjoint from Keys, are also written if the first of Keys has had an even number of
 	// writes. They are not declared (rule 9).
 	UndeclaredKeys []Key
+	// IsScript makes the command need its slot key for UndeclaredKeys, which are in the slot of its one key. A read
+	// observes them. With DeclaresSlot, the first attempt has that key (rules 20 and 21).
+	IsScript, DeclaresSlot bool
 	// Claims is passed to the replica. A key is the slot with its number.
 	Claims slotmap.Table
 	// NeedsProposal makes StateMachine.Read return false.
@@ -101,7 +104,7 @@ func (n *Node) Submit(command Command) *Operation {
 		}
 		n.replica.Submit(now, replica.Request{
 			Session: operation.session, IsRead: command.IsRead, Keys: operation.listDeclaredKeys(), Payload: payload,
-			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer,
+			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer, MayBecomeSlotWide: command.IsScript,
 		})
 	})
 	return operation
@@ -109,6 +112,9 @@ func (n *Node) Submit(command Command) *Operation {
 
 func (o *Operation) listDeclaredKeys() []Key {
 	keys := slices.Clone(o.Keys)
+	if o.DeclaresSlot {
+		keys = append(keys, o.getSlotKey())
+	}
 	if o.IsGlobal {
 		keys = append(keys, order.GlobalKey)
 	}

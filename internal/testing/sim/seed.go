@@ -41,6 +41,7 @@ type scenario struct {
 	isHealed       bool
 	rebootRate     float64 // the share of crashes that are power-offs
 	globalRate     float64 // the share of writes that are global
+	scriptRate     float64 // the share of commands with keys that are scripts
 	firstKey       int     // of the window that commands draw their keys from
 }
 
@@ -249,6 +250,9 @@ func (s *scenario) submitCommands() {
 			command.NeedsProposal = s.drawBool(0.1)
 		case len(keys) > 1 && s.drawBool(0.3):
 			command.Keys, command.UndeclaredKeys = keys[:1], keys[1:]
+		}
+		if s.scriptRate > 0 && len(command.Keys) > 0 && s.drawBool(s.scriptRate) {
+			s.convertToScript(&command)
 		}
 		command.IsGlobal = !command.IsRead && s.drawBool(s.globalRate)
 		if s.options.HasLongRows && len(command.Keys) > 0 && s.drawBool(0.2) {

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+var scriptSeedCount = flag.Uint64("script-seeds", 60, "number of seeds of TestRandomFaultsWithScripts")
+
+func runWithScripts(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := drawOptions(random, 3)
+	options.Seed, options.PausesSteps, options.HasLongRows = seed, seed%2 == 0, seed%4 == 0
+	options.KeyCount = drawElement(random, 4, 8, 8, manyKeyCount)
+	s := &scenario{Cluster: NewCluster(options), scriptRate: drawElement(random, 0.02, 0.2, 0.5)}
+	if err := s.runPhases(); err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+}
+
+func TestRandomFaultsWithScripts(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for seed := range *scriptSeedCount {
+		runWithScripts(t, seed)
+	}
+}
