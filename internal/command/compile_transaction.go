@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type Transaction struct {
 	specs     []*registry.Spec
 	// hasSecondToken fails Compile.
 	hasSecondToken bool
+	// tokenError fails Compile if there is a token, whose fingerprint must not depend on the node's ScriptCache.
+	tokenError error
 }
 
 // NewTransaction returns an empty transaction.
@@ -51,7 +54,7 @@ func NewTransaction(options Options) *Transaction {
 func (t *Transaction) returnToPool() {
 	if t.byteCount <= maxPooledTransactionBytes {
 		t.program.clearProgram()
-		t.byteCount, t.specs, t.hasSecondToken = 0, t.specs[:0], false
+		t.byteCount, t.specs, t.hasSecondToken, t.tokenError = 0, t.specs[:0], false, nil
 		transactionPool.Put(t)
 	}
 }
@@ -76,7 +79,19 @@ func (t *Transaction) AddCommand(spec *registry.Spec, arguments [][]byte) error 
 	} else if spec.ParseToken != nil {
 		t.hasSecondToken = true
 	}
-	return t.program.addCommand(spec, arguments, t.options)
+	err := t.program.addCommand(spec, arguments, t.options)
+	if err != nil && errors.Is(err, errNoScript) {
+		t.AddReply(registry.EncodeError(err), err)
+		return nil
+	}
+	return err
+}
+
+// AddReply appends a command that the node has answered itself. If another node could give another reply, tokenError
+// must be the error for a transaction with a token.
+func (t *Transaction) AddReply(reply []byte, tokenError error) {
+	t.program.addInstruction(new(registry.NewLiteral(reply)))
+	t.tokenError = cmp.Or(t.tokenError, tokenError)
 }
 
 // CheckQueued returns the error that discards a transaction when this command is queued in it.
@@ -87,10 +102,7 @@ func CheckQueued(arguments [][]byte) error {
 	}
 	t := NewTransaction(Options{})
 	defer t.returnToPool()
-	if err = t.AddCommand(spec, arguments); errors.Is(err, errNoScript) { // t has no ScriptCache.
-		return nil
-	}
-	return err
+	return t.AddCommand(spec, arguments)
 }
 
 // Compile compiles EXEC, after which t must not be used. A transaction without keys, token and script is a KindStaleRead;
@@ -109,6 +121,9 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
 	}
 	if compiled.tokenKey != nil {
+		if t.tokenError != nil {
+			return Operation{}, t.tokenError
+		}
 		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}
 	for firstKey := range compiled.iterateKeys() {

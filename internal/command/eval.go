@@ -44,7 +44,7 @@ func parseClientCommand(spec *registry.Spec, arguments [][]byte, options Options
 	}
 	if suffix, hasDigest := strings.CutPrefix(spec.Name, "evalsha"); hasDigest {
 		source, isCached := options.Scripts.FindSource(arguments[1])
-		if !isCached { // As an element of a transaction, the error would make a token's fingerprint depend on the node.
+		if !isCached {
 			return registry.Instruction{}, errNoScript
 		}
 		return parseCommand(Lookup([]byte("eval"+suffix)), append([][]byte{arguments[0], source}, arguments[2:]...))

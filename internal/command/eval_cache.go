@@ -18,8 +18,6 @@ const maxCachedScriptBytes, cachedScriptOverheadBytes = 4 << 20, 512
 type cachedScript struct {
 	source   []byte
 	compiled *script.Script
-	// hasTokenLiteral is set if source matches tokenLiteralPattern.
-	hasTokenLiteral bool
 	// needsSlot is set once a run has accessed a key outside KEYS.
 	needsSlot atomic.Bool
 	// cost is set by recordSteps, and valid if hasCost.
@@ -67,7 +65,7 @@ func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ERR %s", lineBreakReplacer.Replace(err.Error()))
 	}
-	cached = &cachedScript{source: bytes.Clone(source), compiled: compiled, hasTokenLiteral: tokenLiteralPattern.Match(source)}
+	cached = &cachedScript{source: bytes.Clone(source), compiled: compiled}
 	c.insertScript(cached)
 	return cached, nil
 }

@@ -32,6 +32,9 @@ func TestEval(t *testing.T) {
 			EVAL redis.call('token','a','u')redis.call('INCR','a') 1 a => -ABORTED RESOLVE has settled this token as aborted; the write did not run
 			EVAL redis.call('token','a','t')redis.call('DECR','a') 1 a => -ERR this token was already used for a different command
 			GET a => 1`,
+		"the name TOKEN is computed": `
+			EVAL redis.call(unpack(ARGV))return(redis.call('INCR','a')) 1 a TOKEN a t => :1
+			EVAL redis.call(unpack(ARGV))return(redis.call('INCR','a')) 1 a TOKEN a t => :1`,
 		"a token records a failed CHECK": `
 			EVAL redis.call('TOKEN','a','t')redis.call('CHECK','a','EQ',1)redis.call('INCR','a') 1 a => -CHECKFAILED 1 a
 			SET a 1 => +OK

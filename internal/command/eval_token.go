@@ -3,7 +3,6 @@ package command
 import (
 	"bytes"
 	"errors"
-	"regexp"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -19,9 +18,6 @@ import (
 
 // maxProbeSteps bounds that run, which delays the node's other connections.
 const maxProbeSteps = 100_000
-
-// tokenLiteralPattern selects the sources that are probed.
-var tokenLiteralPattern = regexp.MustCompile(`(?i)['"\[]token['"\]]`)
 
 var (
 	errProbeFinished = errors.New("the probe has reached TOKEN or a write")
@@ -45,7 +41,7 @@ type tokenProbe struct {
 // findScriptToken returns the token that the script of a valid EVAL names if all keys are absent.
 func findScriptToken(arguments [][]byte, scripts *ScriptCache) (token registry.Token, hasToken bool) {
 	cached, err := scripts.loadEntry(arguments[1])
-	if err != nil || !cached.hasTokenLiteral {
+	if err != nil {
 		return token, false
 	}
 	probe, _ := probeScript(cached.compiled, arguments) // Execution reports any error.

@@ -36,7 +36,7 @@ var connectionHandlers = map[string]handler{
 	"readwrite": (*connection).handleNoOperation,
 	"reset":     (*connection).handleReset,
 	"role":      (*connection).handleRole,
-	"script":    newSubcommandHandler("script", scriptSubcommands),
+	"script":    handleScript,
 	"select":    (*connection).handleSelect,
 	"time":      (*connection).handleTime,
 	"wait":      (*connection).handleWait,

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -12,6 +13,28 @@ var scriptSubcommands = map[string]subcommand{
 	"flush":  {-2, (*connection).handleScriptFlush},
 	"kill":   {2, (*connection).handleScriptKill},
 	"load":   {3, (*connection).handleScriptLoad},
+}
+
+var (
+	handleScript = newSubcommandHandler("script", scriptSubcommands)
+
+	errScriptExistsToken = errors.New("ERR a transaction with TOKEN cannot contain SCRIPT EXISTS, whose reply depends on the node")
+)
+
+// appendScriptCommand runs SCRIPT when it is queued, since a later EVALSHA is also compiled when it is queued.
+func (c *connection) appendScriptCommand(arguments [][]byte) error {
+	reply, err := handleScript(c, arguments)
+	var tokenError error
+	switch found, isKnown := scriptSubcommands[strings.ToLower(string(arguments[1]))]; {
+	case err != nil && (!isKnown || !registry.MatchArity(found.arity, len(arguments))):
+		return err
+	case err != nil:
+		reply = registry.EncodeError(err)
+	case isKeyword(arguments[1], "exists"):
+		tokenError = errScriptExistsToken
+	}
+	c.transaction.commands.AddReply(reply, tokenError)
+	return nil
 }
 
 func (c *connection) handleScriptLoad(arguments [][]byte) ([]byte, error) {

@@ -165,7 +165,7 @@ func (c *connection) queueInTransaction(spec *registry.Spec, arguments [][]byte)
 		c.transaction.setFailure(cmp.Or(c.transaction.failure, errReadTooLate))
 	case c.transaction.failure == nil:
 		err = c.appendCommand(spec, arguments)
-	default:
+	case spec.Name != "script":
 		err = command.CheckQueued(arguments)
 	}
 	if err != nil {
@@ -185,7 +185,13 @@ func (c *connection) appendCommand(spec *registry.Spec, arguments [][]byte) erro
 	if t.queuedBytes > command.MaxRequestBytes {
 		return errTransactionSize
 	}
-	if err := t.commands.AddCommand(spec, arguments); err != nil {
+	var err error
+	if spec.Name == "script" {
+		err = c.appendScriptCommand(arguments)
+	} else {
+		err = t.commands.AddCommand(spec, arguments)
+	}
+	if err != nil {
 		return err
 	}
 	if t.keyUses != nil {
