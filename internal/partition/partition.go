@@ -139,7 +139,6 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		HasSlowMessage:     options.HasSlowMessage,
 		IsClientCommand:    command.IsClientCommand,
 		FindUndeclaredKeys: p.findUndeclaredKeys,
-		ListSlots:          command.ListSlots,
 		StartBatch:         p.executor.startBatch,
 		ReadMonotonic:      func() time.Duration { return time.Since(p.start) },
 

@@ -23,6 +23,9 @@ type StateMachine interface {
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
+	// ListSlots returns the distinct hash slots of the keys of a payload. A proposal without any is ordered as if it had all.
+	// It is called only once a request or proposal is or may become slot-wide, and may be called during RunBatch.
+	ListSlots(payload []byte) []uint16
 	// GetChangeCount returns a value that differs after each call of Execute that changed the state.
 	GetChangeCount() uint32
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
@@ -126,9 +129,6 @@ type Options struct {
 	// FindUndeclaredKeys returns, for each of payloads, the further keys that Execute would need if they ran now, in that order.
 	// It is only a hint, may be nil, and may be called during RunBatch.
 	FindUndeclaredKeys func(payloads [][]byte) [][]order.KeyHash
-	// ListSlots returns the distinct hash slots of the keys of a payload. A proposal without any is ordered as if it had all.
-	// It is called only once a request or proposal is or may become slot-wide, and may be called during RunBatch.
-	ListSlots func(payload []byte) []uint16
 	// ObserveUndeclared receives, on the loop, each payload of any site that lacked keys, and so may be proposed again. It may be nil.
 	ObserveUndeclared func(payload []byte)
 	// ObserveConcurrent is the same for other writes that may precede a retry: voided ones (rule 8), and those queued on its keys.

@@ -99,7 +99,7 @@ func buildTestOptions(site knowledge.Site, machine StateMachine, lastID *uint64)
 	return Options{Site: site, SiteCount: testSiteCount, Machine: machine, Limits: limits, Random: func() uint64 {
 		*lastID++
 		return *lastID
-	}, ListSlots: func([]byte) []uint16 { return []uint16{0} }}
+	}}
 }
 
 // startNodes returns the serving replicas of sites 0, 1 and 2, with no message in flight.

@@ -105,7 +105,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	}
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
-	r.scheduler.keys.slots.listSlots, r.requests.slots.listSlots = options.ListSlots, options.ListSlots
+	r.scheduler.keys.slots.listSlots, r.requests.slots.listSlots = options.Machine.ListSlots, options.Machine.ListSlots
 	r.executor = executor{
 		machine: options.Machine, startBatch: options.StartBatch, batchLimit: maxBatchLength,
 		slicer: timeSlicer{options.ReadMonotonic, options.Limits.ActiveInterval},

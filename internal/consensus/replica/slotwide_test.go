@@ -6,7 +6,9 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// submitSlotWide shares no key with submitRequest. All keys are in slot 0.
+func (*logMachine) ListSlots([]byte) []uint16 { return []uint16{0} }
+
+// submitSlotWide shares no key with submitRequest.
 func (n *testNode) submitSlotWide(payload string) {
 	n.submitOnKeys(false, payload, 9, order.GetSlotKey(0))
 }

@@ -107,7 +107,6 @@ func (n *Node) Start() {
 	n.process = process{machine: newMachine(n, n.disk.store), startedAt: c.now, deadline: c.now}
 	options := replica.Options{
 		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits, DiskProof: n.proof, Acknowledgements: &n.acknowledgements,
-		ListSlots:     c.history.listSlots,
 		Random:        func() uint64 { return c.random.Uint64() | 1 },
 		GetSendBudget: func(to knowledge.Site) int { return c.GetLink(n.site, to).getSendBudget(c.now) },
 		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool {

@@ -31,9 +31,9 @@ func (o *Operation) findMissingKeys(declared []Key) []Key {
 	return nil
 }
 
-// listSlots implements replica.Options.ListSlots.
-func (h *history) listSlots(payload []byte) (slots []uint16) {
-	operation := h.getOperation(payload)
+// ListSlots implements replica.StateMachine.
+func (m *machine) ListSlots(payload []byte) (slots []uint16) {
+	operation := m.history.getOperation(payload)
 	for _, key := range slices.Concat(operation.Keys, operation.UndeclaredKeys) {
 		slots = append(slots, getSlot(key))
 	}
