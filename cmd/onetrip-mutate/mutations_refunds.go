@@ -24,7 +24,7 @@ var refundMutations = []mutation{
 		"x.nonceCount++", "",
 		"command.TestRefundReachesOnlyTheIncarnationOfItsCounter"},
 	{"rule T15: a refund is bound to an expired counter", "command/execute.go",
-		"x.applyExpiry(counter)", "_ = counter",
+		"range unlisted {", "range unlisted[:0] {",
 		"command.TestOnExpireAccessesItsCounter"},
 	{"rule T15: a sum saturates", "command/refund.go",
 		"isInteger && isExact {", "isInteger || isExact {",
