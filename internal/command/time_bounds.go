@@ -1,6 +1,8 @@
 package command
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -23,13 +25,16 @@ const (
 
 // The flags in the first byte of time bounds.
 const (
-	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end with its clock.
+	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end, or else the lower end, with its clock.
 	timeBoundsFlagUnconfirmed uint8 = 1 << iota
 	timeBoundsFlagUnixOffset
 	timeBoundsFlagPendingStep
 
 	knownTimeBoundsFlags = timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep
 )
+
+// maxLowerEndLead is the error up to which the wall clock of an acceptor is not compensated.
+const maxLowerEndLead = time.Second
 
 // interval is an order.Interval in milliseconds.
 type interval struct {
@@ -100,13 +105,17 @@ func AreTimeBoundsUnconfirmed(timeBounded []byte) bool {
 	return hasWitnessRule(timeBounded) && timeBounded[0]&timeBoundsFlagUnconfirmed != 0
 }
 
-// AreTimeBoundsOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9).
+// AreTimeBoundsOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9), or
+// only a lower end, which is over maxLowerEndLead after wallTime (rule S7).
 func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
 	if !AreTimeBoundsUnconfirmed(timeBounded) {
 		return false
 	}
 	var timeBounds interval
 	serializeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
+	if timeBounds.latest == 0 {
+		return timeBounds.earliest > order.ConvertTimestamp(wallTime.Add(maxLowerEndLead))
+	}
 	return timeBounds.latest < order.ConvertTimestamp(wallTime)
 }
 

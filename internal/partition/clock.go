@@ -47,7 +47,7 @@ func (m timedMachine) AddTimeBounds(payload []byte, requestAge time.Duration, is
 		m.requestSamples()
 		return nil, false
 	}
-	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && !isConfirmed {
+	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && (!isConfirmed || m.now.Latest == 0) {
 		command.MarkTimeBoundsUnconfirmed(timeBounded)
 	}
 	return timeBounded, ok

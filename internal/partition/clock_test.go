@@ -110,3 +110,19 @@ func TestOnlyUnconfirmedTimeBoundsOfThisVersionNeedWitnesses(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptorRejectsALaterLowerEndWithoutAnUpperEnd(t *testing.T) {
+	origin := timedMachine{now: &order.Interval{Earliest: order.Timestamp(time.Hour)}}
+	for _, words := range [][]string{{"GET", "hold"}, {"SET", "hold", "1", "NX"}} {
+		timeBounded, ok := origin.AddTimeBounds(compileOperation(t, words...).Payload, 0, true)
+		if !ok || !origin.NeedsTimeBoundsWitnesses(timeBounded) {
+			t.Fatalf("%v: ok is %t; expected a payload that needs witnesses", words, ok)
+		}
+		for lead, expected := range map[time.Duration]bool{-time.Hour: false, time.Second: false, time.Second + time.Millisecond: true} {
+			acceptor := timedMachine{now: &order.Interval{WallTime: origin.now.Earliest.Add(-lead)}}
+			if actual := acceptor.AreTimeBoundsOutdated(timeBounded); actual != expected {
+				t.Errorf("%v with a lower end %v after WallTime: isOutdated is %t; expected %t", words, lead, actual, expected)
+			}
+		}
+	}
+}

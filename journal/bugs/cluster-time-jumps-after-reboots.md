@@ -48,3 +48,5 @@ An unlimited search could outlast the sweep's watchdog of 2 s.
 The first argument holds: no surviving clock has measured the outage. The second and third are open wrong answers, not impossibilities.
 Rule T8 stays for now, because deleting it stops expiry after a far more likely fault. A refusal that only `accept-time` lifts may serve both cases.
 The two changed mutations each break a rule that their tests check. The older wait after a reset still lacks one.
+
+[A later change](unrefuted-clock-ends-holds.md) takes up these three points.

@@ -144,6 +144,7 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 
 // detectSuspend discards every sample of a wall clock if the monotonic clock may have stood still (rule T3).
 func (e *estimator) detectSuspend(now reading, isBehindPeer bool) {
+	e.interval.discardPeerHoldovers(now, e.compensation)
 	if isBehindPeer || e.interval.hasStepped(now) {
 		e.discardSamples(now)
 	}

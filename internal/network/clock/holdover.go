@@ -54,3 +54,14 @@ func (h *holdover) mergePeer(peer holdover, peerWall bounds) {
 		*h = holdover{received, true}
 	}
 }
+
+// discardPeerHoldovers reverts to ownHoldover if the wall clock has stepped into that. A frozen peer's holdover would
+// otherwise keep correcting the repaired clock (rule T2).
+func (c *intervalClock) discardPeerHoldovers(now reading, compensation time.Duration) {
+	isInside := func(h holdover) bool {
+		return h.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now)).getCorrection(now.getWallOffset()) == 0
+	}
+	if compensation == 0 && c.hasStepped(now) && c.ownHoldover.isKnown && isInside(c.ownHoldover) && !isInside(c.holdover) {
+		c.holdover = c.ownHoldover
+	}
+}

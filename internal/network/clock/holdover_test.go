@@ -78,3 +78,22 @@ func TestHoldoverOutlastsARestartOfEveryProcess(t *testing.T) {
 		}
 	})
 }
+
+// The stored holdovers are from a majority that was ahead, and close the interval of the first four sites at that time.
+// The simulation checks that each interval contains the true time.
+func TestFurtherSitesAreAwaitedAfterAReset(t *testing.T) {
+	s := newSimulation(t)
+	s.setWallSkews(followedSkew)
+	s.prepareNode = func(id config.NodeID) {
+		if id < majorityCount {
+			s.nodes[id].wallSkew += time.Nanosecond // The simulation would reject the correction of an exact clock.
+			storedOffset := time.Duration(initialWall) + followedSkew
+			s.nodes[id].interval.loadHoldover(&memoryStore{0, storedOffset, storedOffset, true}, s.readClocks(id), bounds{s.now, s.now})
+		}
+	}
+	s.startNodes(allNodes[:majorityCount]...)
+	s.runFor(disagreementTimeout / 2)
+	s.startNodes(allNodes[majorityCount:]...)
+	s.runFor(closingTime)
+	s.expectClosedIntervals()
+}

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -205,22 +204,10 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 	majority := knowledge.GetMajority(c.siteCount)
 	for _, instant := range slices.Backward(instants) {
 		measuredSites, correctedSites := make([]bounds, 0, knowledge.MaxSites), make([]bounds, 0, knowledge.MaxSites)
-		refutedCount, minUnrefuted := 0, time.Duration(math.MaxInt64)
 		for _, history := range sites {
 			measured, corrected, isCovered := history.getBoundsSince(instant, now)
 			if isCovered {
 				measuredSites, correctedSites = append(measuredSites, measured), append(correctedSites, corrected)
-			}
-			if c.isRefuted(measured, now) && !history.getNewest().hasHoldover {
-				refutedCount++
-			} else {
-				minUnrefuted = min(minUnrefuted, corrected.low)
-			}
-		}
-		// Further sites are awaited first, since the unrefuted clocks may all be ahead.
-		if refutedCount < majority && (c.hasLatest || now-c.withheldSince >= disagreementTimeout) {
-			for index := range correctedSites {
-				correctedSites[index].low = max(correctedSites[index].low, minUnrefuted)
 			}
 		}
 		switch {

@@ -3,7 +3,6 @@ package clock
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -141,10 +140,17 @@ func TestStoredBoundRefutesOnlyClocksBehindIt(t *testing.T) {
 			s.now += outage
 			s.setWallSkews(skews...)
 			s.startNodes(0, 1, 2, 3)
-			if s.runFor(startDuration); slices.Max(skews)+outage < 0 {
-				s.expectClosedIntervals()
+			s.runFor(startDuration)
+			for _, id := range s.listRunningNodes() {
+				node := &s.nodes[id]
+				if actual, expected := node.interval.getBoundLead(s.readClocks(id)) != 0, node.wallSkew+outage < 0; actual != expected {
+					t.Errorf("with wallSkew %v and outage %v, isRefuted is %v; expected %v", node.wallSkew, outage, actual, expected)
+				}
 			}
 			s.expectIntervals(largeSkew + closedMargin)
+			s.stepWallClocks(0, 0)
+			s.expectClosedIntervals()
+			s.expectSteps(0, 0)
 		}
 	})
 }

@@ -8,18 +8,17 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func runRandomFreezes(t *testing.T, seed uint64, afterFault func(s *simulation, faultyIDs []int)) {
+func runRandomFreezes(t *testing.T, seed uint64) {
 	var extraDelays [siteCount][siteCount]time.Duration
 	s := newRunningSimulation(t)
 	s.random, s.isQuiet = rand.New(rand.NewPCG(seed, 0)), seed%2 == 0
 	s.getExtra = func(from, to config.NodeID) time.Duration { return extraDelays[from][to] }
 	faultyIDs := s.random.Perm(siteCount)[:siteCount/2]
 	for id := range s.nodes {
-		s.nodes[id].wallSkew = time.Nanosecond // The simulation checks the corrections only of exact clocks; see the known issues below.
+		s.nodes[id].wallSkew = time.Nanosecond // expectNoCorrections replaces the check of the simulation, which covers only exact clocks.
 	}
 	for range 40 {
 		maxMilliseconds := []int{60, 200, 600, 3000}[s.random.IntN(4)]
@@ -40,7 +39,21 @@ func runRandomFreezes(t *testing.T, seed uint64, afterFault func(s *simulation, 
 			extraDelays[id][s.random.IntN(siteCount)] = duration / 2
 		}
 		s.runFor(time.Duration(1+s.random.IntN(2000)) * time.Millisecond)
-		afterFault(s, faultyIDs)
+		s.expectNoCorrections(faultyIDs)
+		s.expectSteps(0, 0)
+	}
+}
+
+// expectNoCorrections checks the wall time of each running node that is not in faultyIDs.
+func (s *simulation) expectNoCorrections(faultyIDs []int) {
+	s.t.Helper()
+	for _, id := range s.listRunningNodes() {
+		if slices.Contains(faultyIDs, int(id)) {
+			continue
+		}
+		if correction := s.getError(s.nodes[id].readInterval(s.readClocks(id)).WallTime); correction.Abs() > time.Nanosecond {
+			s.t.Fatalf("at %v the right clock of node %d is corrected by %v; expected 0", s.now, id, correction)
+		}
 	}
 }
 
@@ -50,7 +63,7 @@ func TestNoBoundIsEarlyUnderRandomFreezesOfAMinority(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			runRandomFreezes(t, seed, func(*simulation, []int) {})
+			runRandomFreezes(t, seed)
 		})
 	}
 }
@@ -61,28 +74,10 @@ func TestRepairedClockDiscardsTheHoldoverOfAFrozenPeer(t *testing.T) {
 	s.freezeNodes(100*time.Millisecond, 1, 0)
 	s.nodes[repairedID].wallSkew = 300 * time.Millisecond
 	s.runFor(2 * time.Second)
-	s.nodes[repairedID].wallSkew, s.isMajorityWrong = 0, true // The check below replaces the simulation's.
+	s.nodes[repairedID].wallSkew, s.isMajorityWrong = 0, true // The correction lasts until the next update.
 	s.runFor(time.Second)
-	knownissue.ExpectFailure(t, func() error {
-		wallTime := s.nodes[repairedID].readInterval(s.readClocks(repairedID)).WallTime
-		if correction := wallTime.Sub(initialWall.Add(s.now)); correction != 0 {
-			return fmt.Errorf("the repaired clock is corrected by %v; expected 0", correction)
-		}
-		return nil
-	})
+	s.expectNoCorrections([]int{0})
 }
 
-// With this seed, a node reboots while a frozen peer has a pending step.
-func TestRebootedRightClockTakesNoHoldoverFromAFrozenPeer(t *testing.T) {
-	var err error
-	runRandomFreezes(t, 237, func(s *simulation, faultyIDs []int) {
-		for id := range config.NodeID(siteCount) {
-			if node := &s.nodes[id]; node.estimator != nil && !slices.Contains(faultyIDs, int(id)) {
-				if correction := node.readInterval(s.readClocks(id)).WallTime.Sub(initialWall.Add(s.now)); correction.Abs() > time.Millisecond {
-					err = fmt.Errorf("the right clock of node %d is corrected by %v; expected 0", id, correction)
-				}
-			}
-		}
-	})
-	knownissue.ExpectFailure(t, func() error { return err })
-}
+// With this seed, a node reboots while the interval of a frozen peer is disjoint from its samples.
+func TestRebootedRightClockTakesNoHoldoverFromAFrozenPeer(t *testing.T) { runRandomFreezes(t, 237) }

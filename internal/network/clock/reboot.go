@@ -9,8 +9,7 @@ import (
 
 // A reboot leaves a node only its stored bound. This file has the rules that apply until a majority agrees again.
 
-// isRefuted reports whether startBound proves a wall clock wrong. Unless f+1 are refuted, the right clock of any
-// majority is another one, so this one need not limit the lower end (rule T8).
+// isRefuted reports whether startBound proves a wall clock wrong (rule T8). That proves no other clock right.
 func (c *intervalClock) isRefuted(measured bounds, now time.Duration) bool {
 	return c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
 }

@@ -3,6 +3,8 @@ package clock
 import (
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
 )
 
 func TestStepIsCompensatedBeforeTheFirstAgreement(t *testing.T) {
@@ -13,7 +15,7 @@ func TestStepIsCompensatedBeforeTheFirstAgreement(t *testing.T) {
 	s.runFor(startDuration)
 	s.stepWallClocks(largeSkew, siteCount)
 	s.runFor(startDuration)
-	s.expectIntervals(2 * closedMargin)
+	s.expectIntervals(largeSkew + closedMargin)
 	s.stepWallClocks(0, 0)
 	s.expectClosedIntervals()
 	s.expectSteps(0, 0)
@@ -89,16 +91,42 @@ func TestNodeWithoutABoundDatesNothingByRefutedClocks(t *testing.T) {
 	s.expectIntervals(2 * closingTime)
 }
 
-// The simulation checks that each interval contains the true time. Three right clocks cannot close it.
-func TestRightClocksAreAwaitedBeforeARefutation(t *testing.T) {
+// The simulation checks that each interval contains the true time.
+func TestRebootedMajorityWithoutARightClockExpiresNothingEarly(t *testing.T) {
+	for refutedCount := 1; refutedCount < majorityCount; refutedCount++ {
+		s := newRunningSimulation(t)
+		s.stopNodes(allNodes...)
+		s.stepWallClocks(largeSkew, majorityCount)
+		for id := range refutedCount {
+			s.nodes[id].wallSkew = -largeSkew
+		}
+		for _, started := range [][]config.NodeID{allNodes[:majorityCount], allNodes[majorityCount:]} {
+			s.startNodes(started...)
+			s.runFor(2 * startDuration)
+			s.expectIntervals(largeSkew + closedMargin)
+		}
+		s.stepWallClocks(0, 0)
+		s.expectClosedIntervals()
+		s.expectSteps(0, 0)
+	}
+}
+
+// The rebooted majority has continued from its stored bounds, so the holdover of node 6 is later by the outage.
+func TestNodeTakesNoHoldoverBeyondItsUpperEnd(t *testing.T) {
 	s := newRunningSimulation(t)
-	s.stopNodes(allNodes...)
-	s.setWallSkews(largeSkew, largeSkew, largeSkew, -largeSkew)
-	s.startNodes(0, 1, 2)
-	s.runFor(startDuration)
-	s.startNodes(3)
-	s.runFor(disagreementTimeout / 2)
-	s.startNodes(4, 5, 6)
+	s.isMajorityWrong, s.nodes[6].isCutOff = true, true
+	s.stopNodes(allNodes[:6]...)
+	s.runFor(time.Minute)
+	s.stepWallClocks(-largeSkew, 6)
+	s.startNodes(allNodes[:6]...)
 	s.runFor(2 * startDuration)
-	s.expectIntervals(largeSkew + closedMargin)
+	for peerID, expected := range map[config.NodeID]bool{1: true, 6: false} {
+		interval, now, peerNow := s.nodes[0].interval, s.readClocks(0), s.readClocks(peerID)
+		peerOffset := time.Duration(peerNow.wall) - now.monotonic
+		interval.holdover = holdover{}
+		interval.mergePeerHoldover(s.nodes[peerID].interval.readHoldover(peerNow), bounds{peerOffset, peerOffset}, now)
+		if interval.holdover.isKnown != expected {
+			t.Errorf("after the holdover of node %d, isKnown is %v; expected %v", peerID, interval.holdover.isKnown, expected)
+		}
+	}
 }

@@ -37,26 +37,22 @@ func (s *simulation) getError(time order.Timestamp) time.Duration {
 	return time.Sub(initialWall.Add(s.now))
 }
 
-// resemblesOutage reports whether the nodes on one side of the cut are a majority whose state is also that after a long outage.
-// Either f+1 have rebooted and have clocks that are ahead, or some have, and the others are at most f rebooted nodes with clocks that are behind.
+// resemblesOutage reports whether f+1 nodes on one side of the cut have rebooted with clocks that are ahead, as after a long outage.
 func (s *faultSequence) resemblesOutage(isCutOff bool, clusterError time.Duration) bool {
-	var nodeCount, aheadCount, behindCount int
+	var aheadCount int
 	for _, id := range s.listRunningNodes() {
 		if s.nodes[id].isCutOff != isCutOff {
 			continue
 		}
-		nodeCount++
 		switch lead := s.getError(s.readClocks(id).wall) - clusterError; {
 		case !s.isRebooted[id]:
 		case lead > MaxFollowedStep:
 			aheadCount++
 		case s.nodes[id].interval.holdover.isKnown:
 			s.isRebooted[id] = false
-		case lead < -MaxFollowedStep:
-			behindCount++
 		}
 	}
-	return aheadCount >= majorityCount || nodeCount >= majorityCount && behindCount < majorityCount && aheadCount+behindCount == nodeCount
+	return aheadCount >= majorityCount
 }
 
 // checkFor fails if a lower end passes an earlier upper end by more than the elapsed time and a followed step, which would end a hold early.

@@ -3,11 +3,13 @@ package clock
 import (
 	"slices"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
 // The cluster time follows no step of the wall clocks. A node subtracts the accepted steps and its own compensation
 // from each reading of the system's wall clock, and the rest of this package sees only the result.
-// docs/safety.md has the rules, S1 to S6.
+// docs/safety.md has the rules, S1 to S7.
 
 // MaxFollowedStep is the largest distance from the holdover at which a wall clock is not compensated. It includes a leap second.
 const MaxFollowedStep = time.Second
@@ -82,7 +84,13 @@ func (e *estimator) lowerContinuedClock(sites []wallHistory) {
 func (e *estimator) updatePendingStep(now reading, sites []wallHistory) (isAgreed bool) {
 	c := &e.interval
 	sites = append(sites, c.ownSamples)
-	if e.pendingStep == 0 && !slices.ContainsFunc(sites, wallHistory.isCompensated) {
+	compensatedCount := 0
+	for _, history := range sites {
+		if history.getNewest().compensation != 0 {
+			compensatedCount++
+		}
+	}
+	if e.pendingStep == 0 && compensatedCount == 0 {
 		return c.isAgreed
 	}
 	for index, history := range sites {
@@ -91,6 +99,7 @@ func (e *estimator) updatePendingStep(now reading, sites []wallHistory) (isAgree
 	uncompensated, _, hasMajority := c.combineSites(sites, now.monotonic)
 	isAgreed = c.isAgreed && uncompensated.getWidth() <= c.getClosedWidth()
 	switch {
+	case e.pendingStep == 0 && compensatedCount < knowledge.GetMajority(c.siteCount): // A freeze of this node can also separate the intervals.
 	case hasMajority && c.hasLatest && uncompensated.getGapTo(c.current) != 0:
 		e.pendingStep = e.estimateStep(now)
 	case isAgreed:
@@ -98,8 +107,6 @@ func (e *estimator) updatePendingStep(now reading, sites []wallHistory) (isAgree
 	}
 	return isAgreed
 }
-
-func (h wallHistory) isCompensated() bool { return h.getNewest().compensation != 0 }
 
 func (h wallHistory) removeCompensations() wallHistory {
 	h = slices.Clone(h)
