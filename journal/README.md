@@ -382,6 +382,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A sudden loss of bandwidth gave many writes `-UNKNOWN`](bugs/unknown-writes-after-bandwidth-loss.md)
 - [Severe CPU overload gives `-UNKNOWN`, and then no commits](bugs/unknown-writes-under-cpu-overload.md)
 - [A parent directory with the mode 0711 stopped a node](bugs/unreadable-parent-stops-node.md)
+- [An unrefuted clock, an isolated site or a frozen peer could end holds early](bugs/unrefuted-clock-ends-holds.md)
 - [After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`](bugs/upgrade-breaks-cluster-client-scan.md)
 - [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
 - [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)
