@@ -20,7 +20,7 @@ import (
 // Disk is a file system that calls a hook before every operation that modifies it.
 type Disk struct {
 	vfs.FS
-	memory *vfs.MemFS
+	memory *cloneableMemory
 
 	mutex  sync.Mutex
 	hook   func(errorfs.Op) error
@@ -33,8 +33,8 @@ type Disk struct {
 func New(seed uint64) *Disk { return wrapMemory(vfs.NewCrashableMem(), seed) }
 
 func wrapMemory(memory *vfs.MemFS, seed uint64) *Disk {
-	d := &Disk{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
-	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	d := &Disk{memory: &cloneableMemory{MemFS: memory}, random: rand.New(rand.NewPCG(seed, 0))}
+	d.FS = errorfs.Wrap(d.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		d.mutex.Lock()
 		hook, isUnreadable := d.hook, d.isUnreadable
 		d.mutex.Unlock()
