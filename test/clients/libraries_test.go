@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/alexedwards/scs/goredisstore"
+	"github.com/alexedwards/scs/v2"
 	"github.com/go-redis/redis_rate/v10"
 	"github.com/go-redsync/redsync/v4"
 	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
@@ -31,8 +33,47 @@ func TestScriptLibraries(t *testing.T) {
 			}
 		}
 	})
+	t.Run("order of undeclared keys", func(t *testing.T) { testUndeclaredKeyOrder(t, remote) })
 	runNodeClients(t, "libraries.js", address)
 	runPythonClients(t, "scripts", address)
+	for _, module := range []string{"limits", "flask_session"} {
+		t.Run(module, func(t *testing.T) {
+			skipWithoutPythonModule(t, module)
+			runProgram(t, "", "python3", "python/libraries.py", module, address)
+		})
+	}
+	t.Run("scs", func(t *testing.T) { testSessionManager(t, newPlainClient(t, &redis.Options{Addr: address}), remote) })
+}
+
+func testSessionManager(t *testing.T, clients ...*redis.Client) {
+	var token string
+	for visitCount := range 3 {
+		manager := scs.New()
+		manager.Store = goredisstore.New(clients[visitCount%len(clients)])
+		session, err := manager.Load(t.Context(), token)
+		testutil.RequireNoError(t, err)
+		if actual := manager.GetInt(session, "visits"); actual != visitCount {
+			t.Fatalf("the session has %d visits, expected %d", actual, visitCount)
+		}
+		manager.Put(session, "visits", visitCount+1)
+		token, _, err = manager.Commit(session)
+		testutil.RequireNoError(t, err)
+	}
+}
+
+// The keys a and b are on different nodes, so one pipeline is forwarded. Each source is new, so its first attempt has no effect.
+func testUndeclaredKeyOrder(t *testing.T, client *redis.Client) {
+	for _, tag := range []string{"{a}", "{b}"} {
+		ctx, key, pipeline := t.Context(), tag+"order", client.Pipeline()
+		pipeline.Set(ctx, key, "1", 0)
+		before := pipeline.EvalRO(ctx, "return redis.call('GET', '"+key+"')", []string{tag + "reader"})
+		pipeline.Eval(ctx, "return redis.call('APPEND', '"+key+"', 2)", []string{tag + "writer"})
+		pipeline.Append(ctx, key, "3")
+		after := pipeline.Get(ctx, key)
+		if _, err := pipeline.Exec(ctx); before.Val() != "1" || after.Val() != "123" {
+			t.Errorf("%s has the values %v and %q with the error %v, expected 1 and 123", key, before.Val(), after.Val(), err)
+		}
+	}
 }
 
 func testRedsync(t *testing.T, client, remote redis.UniversalClient) {

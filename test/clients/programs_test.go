@@ -30,11 +30,16 @@ func runNodeClients(t *testing.T, script, address string, arguments ...string) {
 	}
 }
 
+func skipWithoutPythonModule(t *testing.T, module string) {
+	t.Helper()
+	if err := exec.CommandContext(t.Context(), "python3", "-c", "import "+module).Run(); err != nil {
+		t.Skipf("python3 on PATH cannot import %s: %v", module, err)
+	}
+}
+
 func runPythonCheck(t *testing.T, mode, checkName, address string, arguments ...string) string {
 	t.Helper()
-	if err := exec.CommandContext(t.Context(), "python3", "-c", "import redis").Run(); err != nil {
-		t.Skipf("python3 on PATH cannot import redis: %v", err)
-	}
+	skipWithoutPythonModule(t, "redis")
 	host, port, _ := net.SplitHostPort(address)
 	return runProgram(t, "", "env", append([]string{"PYTHONPATH=../../examples/onetripexec", "python3", "python/redis_py.py", mode, host, port, checkName}, arguments...)...)
 }

@@ -6,11 +6,11 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-func (*logMachine) ListSlots([]byte) []uint16 { return []uint16{0} }
+func (*logMachine) ListSlots([]byte) []uint16 { return []uint16{7} }
 
 // submitSlotWide shares no key with submitRequest.
 func (n *testNode) submitSlotWide(payload string) {
-	n.submitOnKeys(false, payload, 9, order.GetSlotKey(0))
+	n.submitOnKeys(false, payload, 9, order.GetSlotKey(7))
 }
 
 func TestEarlyVoteClosesOverSlotWideProposal(t *testing.T) {

@@ -1,6 +1,7 @@
 // Usage: node libraries.js LIBRARY HOST PORT
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
+import { RedisStore } from "connect-redis";
 import { RateLimiterRedis } from "rate-limiter-flexible";
 import { connectClient } from "./connect.js";
 
@@ -22,5 +23,14 @@ if (isIoredis) {
   await assert.rejects(redlock.acquire(resources, 60_000), /Exceeded 0 attempts/);
   await (await lock.extend(60_000)).unlock();
   await redlock.acquire(resources, 60_000);
+} else {
+  const store = new RedisStore({ client });
+  const session = { cookie: { originalMaxAge: null }, user: library };
+  await store.set(library, session);
+  await store.touch(library, session);
+  assert.deepEqual(await store.get(library), session);
+  assert.deepEqual(await store.ids(), [library]);
+  await store.destroy(library);
+  assert.equal(await store.get(library), null);
 }
 await closeClient();
