@@ -31,3 +31,8 @@ The median and the CPU, at 1.3 to 1.5 times, meet the target. The p99 does not.
 The first guess, that the bytes cause it, was wrong: `onetrip_exec` padded to 360 bytes had a p99 of 177, 151 and 151 ms.
 The second guess is admission. A script has `TraitReturnsValues`, so `DryRunWrite` charges it 128 KiB for each key if it has a token.
 A build without that trait had a p99 of 163, 159, 156 ms. The trait stays for now, since nothing else charges for a long reply in a token.
+
+## Later changes
+
+[Undeclared keys](undeclared-script-keys.md) now work. `NOSCRIPT` discards only a transaction with a token.
+Every writing script is probed for `TOKEN`, since a pattern on the source missed a computed name.

@@ -63,7 +63,7 @@ So an unmodified module cannot meet the requirements, and most of an interpreter
 - **Values of two words**, and small arenas that each run reuses.
 - **Tables in insertion order.** No result or charge depends on a hash value, so the hash seed is random and a script cannot
   construct collisions. Reproducing Redis's order would need its fixed hash function, and a charge for each probe.
-  The visible cost is that `cjson.encode` orders an object's keys differently.
+  The visible cost is that `cjson.encode` orders an object's keys differently. This was [later reversed](../bugs/lua-table-length.md).
 - **Memory counts allocation, not live data**, since Go's collector is not deterministic. A loop of `s = s .. x` is charged quadratically.
 - **Errors and aborts are panics.** `pcall` recovers only while a Lua error is pending, so an abort is never caught and raised again at each level.
   Any other panic of the runtime becomes `ErrInternal`, since a crash would repeat at every replica and at every replay. A panic of the host propagates.
