@@ -21,7 +21,7 @@ var readMutations = []mutation{
 		" || r.reads.watches.hasChanged(q)", "",
 		"consensus/replica.TestReadOfSeveralKeysIsProposedOnlyIfOneChangesAfterItsBarrier"},
 	{"snapshot read: an installed snapshot is no change", "consensus/replica/read.go",
-		"q.watches.restoredAfter = q.lastBarrier", "",
+		"q.watches.restoredAfter = q.watches.lastNumber", "",
 		"consensus/replica.TestReadOfSeveralKeysIsProposedAfterSnapshot"},
 	{"snapshot read: a write is seen without an earlier one", "consensus/replica/readwatch.go",
 		"q.snapshotPosition = r.executor.highestBatched", "",

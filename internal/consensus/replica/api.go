@@ -3,7 +3,7 @@
 // cited here as "rule N".
 //
 // A driver passes inputs to Submit, Receive, NotifySynced and NotifyDurable, and calls Step after each
-// batch of inputs and at GetDeadline. When Step returns an Output, the driver appends its record to
+// batch of inputs and at GetStepDeadline. When Step returns an Output, the driver appends its record to
 // the log, syncs it, stores its proof, sends its messages and calls NotifySynced, in that order (rule 3). No method but
 // RunBatch may be called concurrently with another, or from a callback.
 package replica
@@ -46,12 +46,15 @@ type StateMachine interface {
 	HasImported(slots slotmap.Run, through order.Position) bool
 }
 
-// Clock is one reading of the driver's two clocks.
+// Clock is one reading of the driver's clocks, taken after the arrival of the inputs so far.
 type Clock struct {
 	// Monotonic measures timeouts, from any fixed starting point.
 	Monotonic time.Duration
 	// Timestamp is the protocol clock, or zero until that is synchronized. Safety does not depend on it.
 	Timestamp order.Timestamp
+	// Earliest and Latest bound the true time once they are widened by the maximum clock error. Only a leased epoch uses them.
+	// Latest is zero unless the node trusts its wall clock, and Earliest while it has no bound.
+	Earliest, Latest order.Timestamp
 }
 
 // Limits are a replica's timeouts and bounds. None of them affects safety.
@@ -111,6 +114,8 @@ type Options struct {
 	SiteCount int
 	Machine   StateMachine
 	Limits    Limits
+	// MaxClockError is the operator's bound for this node's wall clock, or zero, which keeps local reads off in the partition.
+	MaxClockError time.Duration
 	// DiskProof is that of the last Output whose messages may have been sent, or zero if that is not known.
 	DiskProof DiskProof
 	// Acknowledgements is called on the loop, before the reply to a write. It may be nil.

@@ -83,7 +83,7 @@ func (r *Replica) finishTask(t *task) {
 	p, request := t.proposal, t.proposal.request
 	p.isInBatch = false
 	if t.hasChangedRows {
-		r.reads.watches.recordChange(t.keys, r.reads.lastBarrier)
+		r.reads.watches.recordChange(t.keys)
 	}
 	if len(t.undeclared) > 0 {
 		r.counters.UndeclaredKeys++

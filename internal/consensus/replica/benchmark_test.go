@@ -30,7 +30,7 @@ type benchmarkCluster struct {
 
 func (c *benchmarkCluster) runRound(b *testing.B) {
 	const interval = 2 * time.Millisecond
-	c.round, c.now = c.round+1, Clock{c.now.Monotonic + interval, c.now.Timestamp.Add(interval)}
+	c.round, c.now = c.round+1, Clock{Monotonic: c.now.Monotonic + interval, Timestamp: c.now.Timestamp.Add(interval)}
 	due := &c.deliveries[c.round%len(c.deliveries)]
 	for _, deliver := range *due {
 		deliver()

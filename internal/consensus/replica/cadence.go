@@ -64,7 +64,7 @@ func (c *cadence) getActiveInterval() time.Duration {
 	return max(c.limits.ActiveInterval, c.batchingInterval)
 }
 
-// GetDeadline returns the monotonic time at which Step must be called if no input arrives first.
+// GetDeadline returns the monotonic time of the next flush, if no input arrives first.
 func (r *Replica) GetDeadline() time.Duration {
 	interval := r.limits.IdleInterval
 	switch {

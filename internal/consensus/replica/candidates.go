@@ -1,6 +1,10 @@
 package replica
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
 
 // A committed proposal stays a candidate until it executes, and each step examines the candidates in position order.
 // So no cause of delay needs a list of its own, or an event that offers a proposal again.
@@ -81,11 +85,14 @@ func (s *scheduler) cancelPrefetchWaits() (isCanceled bool) {
 	return isCanceled
 }
 
-// clearByEarlyVotes offers the proposals that may execute ahead of the frontier.
-func (s *scheduler) clearByEarlyVotes() (clearedCount uint64) {
+// clearByEarlyVotes offers the proposals that may execute ahead of the frontier, through visibleLimit.
+func (s *scheduler) clearByEarlyVotes(visibleLimit order.Timestamp) (clearedCount uint64) {
 	s.uncleared = slices.DeleteFunc(s.uncleared, func(p *proposal) bool {
 		if p.state != stateCommitted || !s.positions.frontier.IsBefore(p.getPosition()) {
 			return true
+		}
+		if p.timestamp > visibleLimit {
+			return false
 		}
 		// Early votes exclude neither a global proposal, which has other keys, nor one of an earlier epoch.
 		if !s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition()) && !isSlotWide(p.keys) && p.isClearedByEarlyVotes() {

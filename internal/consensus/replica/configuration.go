@@ -101,7 +101,12 @@ func (f format) serializeFallbackAndCoordinator(c *codec.Coder, configuration *C
 func (f format) serializeScheme(c *codec.Coder, s *scheme.Scheme) {
 	codec.String(c, &s.Name)
 	codec.Unsigned(c, &s.Live)
-	codec.Flags(c, &s.EarlyVotes, &s.RobustExclusion)
+	isLeased := s.Leases.IsEnabled()
+	if codec.Flags(c, &s.EarlyVotes, &s.RobustExclusion, &isLeased); isLeased {
+		codec.Signed(c, &s.Leases.MaxClockError, 0)
+		codec.Signed(c, &s.Leases.VisibilityDelay, 0)
+		codec.Signed(c, &s.Leases.Duration, 0)
+	}
 	codec.Signed(c, &s.CloseSlack, 0)
 	codec.Signed(c, &s.RetryLead, 0)
 	codec.Slice(c, &s.Roles, func(c *codec.Coder, role *scheme.Role) {

@@ -13,6 +13,7 @@ type epoch struct {
 	configuration *Configuration
 	digest        epochDigest
 	learnedAt     time.Duration
+	leasesEndAt   time.Duration // zero until startLeaseWait
 	streams       []stream
 	logs          []voteLog
 	seal          *seal
@@ -68,6 +69,15 @@ func (e *epoch) getStream(site knowledge.Site, lane lane) *stream {
 // getEnd returns the position above all of the epoch's proposals.
 func (e *epoch) getEnd() order.Position {
 	return order.Position{Epoch: e.number, Timestamp: order.MaxTimestamp}
+}
+
+// getHorizon returns the timestamp through which every proposal of the epoch is held or aborted.
+func (e *epoch) getHorizon() order.Timestamp {
+	horizon := order.MaxTimestamp
+	for index := range e.streams {
+		horizon = min(horizon, e.streams[index].horizon)
+	}
+	return horizon
 }
 
 // getDefaultVote returns the vote that an entry gives a proposal of s unless it lists an exception.

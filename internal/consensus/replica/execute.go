@@ -2,13 +2,16 @@ package replica
 
 import "github.com/vurelia/onetrip/internal/consensus/order"
 
-// advanceFrontier raises the position up to which every proposal is held or aborted, and offers the
+// advanceFrontier raises the position up to which every proposal is visible, and held or aborted. It offers the
 // committed proposals that it passes for execution.
 func (r *Replica) advanceFrontier() {
 	for e := r.epochs.getEpoch(r.positions.frontier.Epoch); e != nil; e = r.epochs.getEpoch(e.number + 1) {
-		horizon := order.MaxTimestamp
-		for index := range e.streams {
-			horizon = min(horizon, e.streams[index].horizon)
+		horizon := e.getHorizon()
+		if limit := r.getVisibleLimit(e); limit < horizon {
+			if horizon == order.MaxTimestamp && e.leasesEndAt != 0 { // A seal would not shorten the wait of rule L5.
+				r.progress.restartTimeout(r.now.Monotonic)
+			}
+			horizon = limit
 		}
 		r.positions.raiseFrontier(order.Position{Epoch: e.number, Timestamp: horizon})
 		for index := range e.streams {
@@ -25,7 +28,7 @@ func (r *Replica) advanceFrontier() {
 			break
 		}
 	}
-	r.counters.EarlyClearances += r.scheduler.clearByEarlyVotes()
+	r.counters.EarlyClearances += r.scheduler.clearByEarlyVotes(r.getFrontierLimit())
 }
 
 // executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other,

@@ -282,3 +282,15 @@ func (t *keyTable) getQueue(hash order.KeyHash) []queuedProposal {
 	}
 	return t.owners.findOwner(bucket, hash)
 }
+
+// countPendingWrites returns the number of pending proposals on a key that are not reads.
+func (t *keyTable) countPendingWrites(hash order.KeyHash) int {
+	bucket := t.owners.getBucket(hash)
+	if state := t.findState(bucket, hash); state != nil {
+		return state.writeCount
+	}
+	if owner := t.owners.findOwner(bucket, hash); len(owner) > 0 && !owner[0].isRead {
+		return 1
+	}
+	return 0
+}

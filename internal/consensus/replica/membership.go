@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/scheme"
 )
 
 const (
@@ -178,7 +179,7 @@ func (r *Replica) planMembership() membership {
 	_, planned.cutOff = r.findDelegateLinks(&configuration.Scheme)
 	planned.coordinator = r.selectCoordinator(planned.live)
 	planned.isChanged = planned.isChanged || planned.failed|planned.cutOff != 0 || planned.live != configuration.Scheme.Live ||
-		planned.coordinator != configuration.Coordinator
+		planned.coordinator != configuration.Coordinator || r.shouldEndLeases(&configuration.Scheme)
 	return planned
 }
 
@@ -250,6 +251,9 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 		next.applyFallback(planned.live, "the live sites changed")
 	} else if planned.cutOff != 0 {
 		next.applyFallback(planned.live, reasonCutDelegate)
+	}
+	if r.shouldEndLeases(&next.Scheme) {
+		next.Scheme.Leases, next.Reason = scheme.Leases{}, reasonUnboundedClocks
 	}
 	next.JoiningMembers = latest.configuration.findJoiningMembers(&next)
 	next.SwitchTime = 0

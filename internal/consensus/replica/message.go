@@ -80,6 +80,7 @@ func (f format) serializeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.relayed)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)
+	serializeLeaseReport(c, &h.leases, h.time)
 	serializeCoarseDelay(c, &h.nextMessageDelay)
 	if codec.Unsigned(c, &h.rejectedBoot); h.rejectedBoot != 0 {
 		codec.Unsigned(c, &h.rejectedEpoch)

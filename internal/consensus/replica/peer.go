@@ -41,6 +41,7 @@ type header struct {
 	slotRate                            uint32         // see ShareSlotRate
 	quorumDelay                         time.Duration  // see measureQuorumDelay
 	delayReport                         peerdelay.Report
+	leases                              leaseReport
 	// progressReports describe the epochs of which the sender still takes data.
 	progressReports []replicationProgress
 	// closed, unless zero, closes the sender's streams in latestEpoch, after the proposals in progress reports.
@@ -161,6 +162,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if !hasGap { // The silence ends at the last step, so that it includes no stall of this replica.
 		p.retransmissions.recordMessage(now.Monotonic, max(r.now.Monotonic-p.receivedAt, 0), h.time.Sub(p.header.time), p.delay.GetRoundTrip())
 	}
+	r.countPeerReads(now, p, h)
 	p.header, p.receivedAt = *h, now.Monotonic
 	p.addTransit(now, h.time, h.sendDelay)
 	p.delay.SetReport(&h.delayReport, r.site)
@@ -311,6 +313,7 @@ func (r *Replica) buildHeader() header {
 		isQuiescent:               r.quiescence.isQuiescent,
 		stepDelay:                 r.peers[r.site].header.stepDelay,
 		slotRate:                  r.peers[r.site].header.slotRate,
+		leases:                    r.buildLeaseReport(),
 		barrierRequest:            r.reads.lastBarrier,
 		barrierEpoch:              r.getBarrierEpoch(),
 	}

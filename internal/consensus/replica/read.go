@@ -39,6 +39,7 @@ type readQueue struct {
 	waiting     []waitingRead // for a proposal or a predecessor
 	lastBarrier barrierNumber
 	watches     readWatches
+	local       localReadQueue
 
 	isPaused  bool // the time slice of completeReads has ended
 	isLoading bool // a waiting read has long rows left to load or copy
@@ -92,7 +93,7 @@ func (r *Replica) getBarrierEpoch() (first order.Epoch) {
 
 // updateBarriers starts one barrier for all reads that arrived since the last flush, and adds this replica's missing replies.
 func (r *Replica) updateBarriers() {
-	if len(r.reads.unsent) > 0 {
+	if len(r.reads.unsent) > 0 || r.reads.local.needsBarrier(r.now.Monotonic) {
 		r.startBarrier()
 	}
 	if count := len(r.reads.barriers); count > 0 && r.reads.barriers[count-1].senders[r.site] != r.identity.member {
@@ -102,7 +103,8 @@ func (r *Replica) updateBarriers() {
 
 func (r *Replica) startBarrier() {
 	b := r.reads.addBarrier(r.now.Monotonic + r.limits.RequestTimeout)
-	r.watchReads(b)
+	r.watchReads(b.reads, false)
+	r.reads.local.attachBarrier(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
 		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
 			b.stream, b.readUpperBound = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
@@ -193,11 +195,14 @@ func (b *barrier) getReadUpperBound() order.Position {
 func (r *Replica) completeReads() {
 	r.reads.isLoading, r.reads.hasScanned = false, false
 	r.retryWaitingReads()
+	r.startLocalReads()
+	r.completeLocalGroups()
 	r.reads.isPaused = false
 	for sliceEnd := r.executor.slicer.startTimeSlice(); len(r.reads.barriers) > 0 && !r.reads.isPaused; {
 		b := r.reads.barriers[0]
 		if r.isAnswered(b) {
-			r.completeBarrier(b)
+			r.reads.local.moveReadsTo(b)
+			r.completeBarrier(b, b.getReadUpperBound())
 		} else if r.now.Monotonic <= b.deadline {
 			break
 		}
@@ -224,8 +229,7 @@ func (r *Replica) retryWaitingReads() {
 	})
 }
 
-func (r *Replica) completeBarrier(b *barrier) {
-	readUpperBound := b.getReadUpperBound()
+func (r *Replica) completeBarrier(b *barrier, readUpperBound order.Position) {
 	var limit, batchLimit order.Position
 	var limitKeys []order.KeyHash
 	if r.executor.isBatchRunning {
@@ -253,7 +257,7 @@ func (r *Replica) completeBarrier(b *barrier) {
 
 // restartWaitingReads gives them a new barrier, after a snapshot has replaced the state.
 func (q *readQueue) restartWaitingReads() {
-	q.watches.restoredAfter = q.lastBarrier
+	q.watches.restoredAfter = q.watches.lastNumber
 	for _, w := range q.waiting {
 		q.unsent = append(q.unsent, w.request)
 	}
@@ -263,6 +267,9 @@ func (q *readQueue) restartWaitingReads() {
 // holdsNamedProposals reports whether this replica knows the keys of every proposal that b names and
 // that may commit.
 func (r *Replica) holdsNamedProposals(b *barrier) bool {
+	if !r.isFrontierVisible() {
+		return false
+	}
 	if r.positions.frontier.IsBefore(order.Position{Epoch: b.firstEpoch - 1, Timestamp: order.MaxTimestamp}) {
 		return false
 	}
@@ -386,10 +393,16 @@ func (r *Replica) refuseRead(q *request, status ClaimStatus) bool {
 // answerRead takes the results of evaluateRead.
 func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
 	if !ok || r.reads.watches.hasChanged(q) || r.hasChangedSlot(q) {
-		r.repeatRead(q)
+		if !ok || !r.restartLocalRead(q) {
+			r.repeatRead(q)
+		}
 		return
 	}
-	r.counters.BarrierReads++
+	if q.isLocal {
+		r.counters.LocalReads++
+	} else {
+		r.counters.BarrierReads++
+	}
 	q.deliverResult(OutcomeExecuted, reply)
 	q.isReusable = q.unlinkSuccessors()
 	r.finishRequest(q)
@@ -402,8 +415,8 @@ func (r *Replica) repeatRead(q *request) {
 		r.convertToProposal(q)
 		return
 	}
-	q.wasOffloaded, r.reads.unsent = false, append(r.reads.unsent, q)
-	r.cadence.scheduleMessages(r.site)
+	q.wasOffloaded = false
+	r.queueForBarrier(q)
 }
 
 func (r *Replica) hasReachedReadLimit(w waitingRead) bool {

@@ -54,6 +54,7 @@ type Replica struct {
 	// Clients.
 	requests requestTable
 	reads    readQueue
+	leases   leaseState
 
 	acknowledgements acknowledgementTracker
 
@@ -100,6 +101,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		quiescence:         quiescence{wokenAt: now.Monotonic},
 		positions:          positions{truncationPosition: genesis},
 		requests:           requestTable{sessions: hashindex.New[request](seed)},
+		leases:             leaseState{maxClockError: options.MaxClockError},
 		roundTimeout:       minRoundTimeout,
 		progress:           progressMonitor{currentAt: neverCurrent},
 	}
@@ -154,6 +156,8 @@ func (r *Replica) FlushIfDue(now Clock) *Output {
 func (r *Replica) ExecuteLog(now Clock) {
 	defer func(startBatch func(int) bool) { r.executor.startBatch = startBatch }(r.executor.startBatch)
 	r.executor.startBatch = nil
+	r.leases.isExecutingLog = true
+	defer func() { r.leases.isExecutingLog = false }()
 	for r.processInputs(now); r.scheduler.cancelPrefetchWaits() || r.IsPaused(); {
 		r.processInputs(now)
 	}
@@ -169,6 +173,7 @@ func (r *Replica) integrateInputs(now Clock) {
 	r.updateConnectivity()
 	r.updateIssuingEpoch()
 	for _, e := range r.epochs.retained {
+		r.startLeaseWait(e)
 		r.integrateEntries(e)
 		r.decideProposals(e)
 	}

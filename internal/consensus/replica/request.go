@@ -39,8 +39,9 @@ type request struct {
 	needsUndeclaredKeys    bool // see declareUndeclaredKeys
 	hasSlotPredecessors    bool // see listAttemptKeys
 	isInBatch              bool // as a readTask
-	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
-	watchedAfter     barrierNumber
+	isLocal                bool // a read that has no barrier
+	// These two are set for a barrier read or local read of several keys: its watch, and the position whose state it returns.
+	watchedAfter     watchNumber
 	snapshotPosition order.Position
 	// wasOffloaded marks a large read that has had a batch of its own. If that is interrupted, Step evaluates the read.
 	wasOffloaded bool
@@ -63,13 +64,11 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		return
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
-	r.cadence.scheduleMessages(r.site)
-	if !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) || r.expectsChange(q) {
+	if !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
 	}
-	r.reads.unsent = append(r.reads.unsent, q)
-	r.executor.prefetchRead(q.Payload)
+	r.queueRead(now, q)
 }
 
 // unlinkSuccessors removes q from the successors that have no other predecessor, and reports whether those are all.
@@ -162,7 +161,7 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
-	if r.now.Monotonic+s.role.Offset+lead >= q.deadline { // It could be ordered after writes that follow its timeout (rule 7).
+	if r.now.Monotonic+s.role.Offset+lead >= q.deadline-e.getLeases().VisibilityDelay { // It could be ordered after writes that follow its timeout (rule 7).
 		return false
 	}
 	var names []proposalID

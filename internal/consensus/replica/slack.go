@@ -64,6 +64,7 @@ func (r *Replica) computeSlacks() (slacks [knowledge.MaxSites]linkSlack) {
 	for learner := range r.links.connected.All() {
 		delays, commitDelay := r.computeVoteDelays(voters, learner, learner)
 		slacks[learner].close = commitDelay - r.getTransit(r.site, learner) - roles[learner].Offset + roles[r.site].Offset
+		slacks[learner].close = min(slacks[learner].close, r.getReadSlack(e, learner))
 		for voter := range voters.All() {
 			slack := (commitDelay - delays[voter]).Abs() / 2 // A slightly farther voter completes the majority under jitter.
 			if learner == r.site {

@@ -22,6 +22,7 @@ type Counters struct {
 	VoidedSuccessors   uint64 // proposals with no effect under rule 8
 	UndeclaredKeys     uint64 // proposals with no effect under rule 9
 	BarrierReads       uint64
+	LocalReads         uint64
 	ProposedReads      uint64
 	RelayedRuns        uint64 // runs of another site's data that this replica sent on
 	Resends            uint64
@@ -82,6 +83,12 @@ type Status struct {
 	// Counters.ConflictExecutions. Both omit this site's background requests.
 	SiteWrites      [knowledge.MaxSites]uint64
 	ClientConflicts uint64
+	// ClientReads counts the reads of all sites that have Options.MaxClockError.
+	ClientReads uint64
+	// CommonClockError is the MaxClockError with which a new scheme should be leased, or zero.
+	CommonClockError time.Duration
+	// HoldsLease is the value of Replica.HoldsLease.
+	HoldsLease bool
 }
 
 // GetStatus returns the replica's current status.
@@ -105,11 +112,14 @@ func (r *Replica) GetStatus() Status {
 		Counters:           r.counters,
 		SiteWrites:         r.traffic.siteWrites,
 		ClientConflicts:    r.traffic.clientConflicts,
+		ClientReads:        r.leases.ownReadCount + r.leases.peerReadCount,
+		HoldsLease:         r.leases.isHeld,
 	}
 	status.UnverifiedSites, status.MissingSiteCount = r.findBlockingUnverifiedSites()
 	if latest := r.epochs.getLatest(); latest != nil {
 		status.Configuration = latest.configuration
 		status.IsCoordinator, status.ShouldSweep = r.IsCoordinator(), r.ShouldSweep()
+		status.CommonClockError = r.findCommonClockError()
 		status.IsBootstrapped = true
 		status.Stalls[r.site] = r.stallMeter.GetStalls().Tail
 		for site := range r.getOtherSites().All() {

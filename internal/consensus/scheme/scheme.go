@@ -42,6 +42,7 @@ type Scheme struct {
 	CloseSlack time.Duration
 	// RetryLead is added to the timestamp of a first retry, and doubles with each further exclusion.
 	RetryLead time.Duration
+	Leases    Leases
 }
 
 // Validate returns an error unless the scheme is safe and depends on live sites only.
@@ -62,7 +63,7 @@ func (s *Scheme) Validate() error {
 			return fmt.Errorf("site %d: participants %b must be among live sites %b", site, participants, s.Live)
 		}
 	}
-	return nil
+	return s.Leases.validateDurations()
 }
 
 // IsExcludedByEarlyVotes reports whether blocks, which count the early votes on a committed proposal as closes,
