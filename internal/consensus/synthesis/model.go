@@ -103,11 +103,13 @@ type model struct {
 	// isolationWeights are searchWeights as far as another site stalls longer, and so sum to less than 1.
 	isolationWeights siteWeights
 	conflictRate     float64
+	maxClockError    time.Duration
+	readShare        float64
 }
 
 func newModel(input Input) *model {
 	m := &model{network: network{siteCount: len(input.RoundTrips), live: input.Live}, stalls: input.Stalls, conflictRate: input.ConflictRate}
-	m.tail = m.network
+	m.tail, m.maxClockError, m.readShare = m.network, input.MaxClockError, input.ReadShare
 	var totalWeight float64
 	for from := range m.live.All() {
 		for to := range m.live.Without(from).All() {

@@ -30,6 +30,9 @@ func Reconsider(policy string, current *scheme.Scheme, input Input) (next scheme
 		next = m.buildScheme(policy)
 		return next, fmt.Sprintf("chose %s: %s", next.Name, cause), true
 	}
+	if m.maxClockError != 0 {
+		return m.reconsiderLeased(policy, current)
+	}
 	if policy == Auto {
 		return m.reconsiderAuto(current)
 	}
@@ -40,6 +43,9 @@ func Reconsider(policy string, current *scheme.Scheme, input Input) (next scheme
 func (m *model) findMismatch(policy string, current *scheme.Scheme) string {
 	if current.Live != m.live || len(current.Roles) != m.siteCount {
 		return fmt.Sprintf("the set of live sites changed (%d live, previously %d)", m.live.Count(), current.Live.Count())
+	}
+	if current.Leases.MaxClockError != m.maxClockError {
+		return fmt.Sprintf("the clock error bound for local reads is %v, previously %v", m.maxClockError, current.Leases.MaxClockError)
 	}
 	if policy == Auto && current.AllowsNonRobustExclusion() {
 		return fmt.Sprintf("%s can need a further site after a power loss", current.Name)
@@ -65,11 +71,17 @@ func (m *model) reconsiderAuto(current *scheme.Scheme) (next scheme.Scheme, reas
 	return selectScheme(previous, best, isSimpler || isClearGain(previous.cost, best.cost, autoSwitchGain), metric)
 }
 
+const reasonPinned = "chose %s: the scheme is pinned"
+
+// hasSameStructure is false for a fallback, which keeps the name of the scheme that it was derived from.
+func hasSameStructure(current, built *scheme.Scheme) bool {
+	return current.Name == built.Name && current.EarlyVotes == built.EarlyVotes && getOrigins(current).Count() == getOrigins(built).Count()
+}
+
 func (m *model) reconsiderPinned(policy string, current *scheme.Scheme) (next scheme.Scheme, reason string, shouldSwitch bool) {
 	next = m.buildScheme(policy)
-	// A fallback keeps the name of the scheme that it was derived from, but not its structure.
-	if current.Name != policy || current.EarlyVotes != next.EarlyVotes || getOrigins(current).Count() != getOrigins(&next).Count() {
-		return next, fmt.Sprintf("chose %s: the scheme is pinned", policy), true
+	if !hasSameStructure(current, &next) {
+		return next, fmt.Sprintf(reasonPinned, policy), true
 	}
 	// A preset is compared by the latency that its construction minimizes.
 	measureScheme := func(s *scheme.Scheme) candidate {
@@ -117,6 +129,7 @@ func (i *Input) IsCloseTo(other *Input) bool {
 	// Early votes stop reducing latency at a conflict rate well below shareTolerance, so that tolerance is relative.
 	conflictTolerance := 0.002 + 0.25*other.ConflictRate
 	return i.Live == other.Live && math.Abs(i.ConflictRate-other.ConflictRate) <= conflictTolerance &&
+		i.MaxClockError == other.MaxClockError && math.Abs(i.ReadShare-other.ReadShare) <= shareTolerance &&
 		areMatricesClose(i.RoundTrips, other.RoundTrips, roundTripTolerance) &&
 		areMatricesClose(i.Jitter, other.Jitter, jitterTolerance) &&
 		slices.EqualFunc(i.Stalls[:], other.Stalls[:], func(a, b time.Duration) bool { return (a - b).Abs() <= jitterTolerance+b/8 }) &&

@@ -45,6 +45,9 @@ type Input struct {
 	Live knowledge.SiteSet
 	// ConflictRate is the share of writes, from 0 to 1, that overlap another site's write on a key.
 	ConflictRate float64
+	// MaxClockError, unless zero, makes the scheme leased. ReadShare is then the share of operations, from 0 to 1, that are reads.
+	MaxClockError time.Duration
+	ReadShare     float64
 }
 
 // Validate returns an error that names the first invalid field of the input.
@@ -71,6 +74,9 @@ func (i *Input) Validate() error {
 	}
 	if i.ConflictRate < 0 || i.ConflictRate > 1 || math.IsNaN(i.ConflictRate) {
 		return fmt.Errorf("conflict rate %v must be from 0 to 1", i.ConflictRate)
+	}
+	if i.MaxClockError < 0 || i.ReadShare < 0 || i.ReadShare > 1 || math.IsNaN(i.ReadShare) {
+		return fmt.Errorf("maximum clock error %v must be non-negative, and read share %v from 0 to 1", i.MaxClockError, i.ReadShare)
 	}
 	return nil
 }
@@ -103,6 +109,13 @@ func Build(name string, input Input) (scheme.Scheme, error) {
 
 // buildScheme returns the scheme of the policy name, which must be one of Names.
 func (m *model) buildScheme(name string) scheme.Scheme {
+	if m.maxClockError != 0 {
+		return m.addLeases(m.buildUnleased(name))
+	}
+	return m.buildUnleased(name)
+}
+
+func (m *model) buildUnleased(name string) scheme.Scheme {
 	var built scheme.Scheme
 	switch name {
 	case Auto:

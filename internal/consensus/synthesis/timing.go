@@ -114,6 +114,10 @@ func (n *network) getLatencies(s *scheme.Scheme) (cold, contended siteTimes) {
 			contended[site] = max(contended[site], lastIssue+n.getCommitDelay(other, site))
 			cold[site] = n.getRuleOutTime(s, other, &closeTimes, site, cold[site])
 		}
+		if s.Leases.IsEnabled() {
+			visible := arrivals[role.Origin] + role.Offset + s.Leases.VisibilityDelay + s.Leases.MaxClockError
+			cold[site], contended[site] = max(cold[site], visible), max(contended[site], visible)
+		}
 	}
 	return cold, contended
 }
