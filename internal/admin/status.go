@@ -67,6 +67,8 @@ type PartitionStatus struct {
 	ProtocolTime order.Timestamp `json:"protocol_time,omitempty"`
 	// PendingClockStep is zero unless absolute deadlines are refused.
 	PendingClockStep ClockStep `json:"pending_clock_step_ms,omitempty"`
+	// HasLocalReads is set if the epoch is leased, and Node trusts its clock.
+	HasLocalReads bool `json:"local_reads,omitempty"`
 }
 
 // describeFailure returns "" for a partition that serves clients, and whose replicas agree.
@@ -113,6 +115,9 @@ func (s *Status) WriteTable(output io.Writer) error {
 	text.WriteString("\nPartition\tNode\tEpoch\tPolicy\tScheme\tLive sites\tPredicted (ms)\tMeasured (ms)\tReason\n")
 	for _, p := range s.Partitions {
 		reason := cmp.Or(p.describeFailure(), p.Reason)
+		if p.HasLocalReads {
+			p.Scheme += ", local reads"
+		}
 		fmt.Fprintf(&text, "%d\t%s\t%d\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", p.ID, p.Node, p.Epoch, p.Policy, p.Scheme,
 			len(p.LiveSites), len(s.Sites), formatMilliseconds(p.PredictedLatency), formatMilliseconds(p.MeasuredLatency), reason)
 	}

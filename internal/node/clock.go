@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/clockcheck"
 )
 
 // setUpClockFiles loads and maintains the holdover, the time bound, the steps, and the clock file that release 358d835 left in the data directory.
@@ -32,6 +34,16 @@ func (n *node) setUpClockFiles() error {
 		n.monitor.LoadStepState(fileSystem, clockstep.GetStatePath(n.storage), n.logger))
 	n.monitor.SetHoldoverStore(holdoverFile)
 	return err
+}
+
+// setUpClockChecker must follow setUpClockFiles, which loads the accepted steps.
+func (n *node) setUpClockChecker(cluster *config.Cluster) {
+	dependencies := clockcheck.Dependencies{MaxClockError: cluster.MaxClockError, TakeReadings: n.monitor.TakeReadings, Logger: n.logger}
+	if n.host.Clocks == nil && cluster.FaultFile == "" { // The nodes of a simulated or local cluster share one clock.
+		dependencies.IsKernelSynchronized = clockcheck.IsKernelSynchronized
+	}
+	n.clockChecker = clockcheck.New(dependencies)
+	n.addTask(n.clockChecker.RunChecks)
 }
 
 func (n *node) getLegacyClockPath() string { return filepath.Join(n.storage.Path, "clock") }

@@ -74,7 +74,7 @@ func (n *node) setUpSlots() {
 func (n *node) setUpMembership() {
 	n.replicas = replicaset.New(replicaset.Dependencies{
 		WrapMachine: n.host.WrapMachine, Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Router: n.router,
-		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls,
+		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls, ReadClockBounds: n.clockChecker.ReadBounds,
 		RequestMembership: func(peer config.NodeID) { n.agreement.RequestMembership(peer) },
 		ReportFailure:     n.reportFailure,
 	})

@@ -30,7 +30,8 @@ func (n *node) setUpMonitoring() {
 	n.addRoutes(n.reporter.ListRoutes()...)
 	n.metrics.MustRegister(&metrics.Collector{
 		GetView: source.GetView, GetMachine: n.views.GetMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
-		GetLog: func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.storage.GetFileSystem(), Logger: n.logger,
+		GetClockDoubt: source.GetClockDoubt,
+		GetLog:        func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.storage.GetFileSystem(), Logger: n.logger,
 	})
 }
 
@@ -57,6 +58,8 @@ func (s reportSource) GetView() report.View {
 func (s reportSource) GetComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
 	return s.comparator.GetComparisonStatus(id)
 }
+
+func (s reportSource) GetClockDoubt() string { return string(s.clockChecker.GetDoubt()) }
 
 func (s reportSource) HasServingRoute() bool { return s.router.HasServingRoute() }
 

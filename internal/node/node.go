@@ -23,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/clockcheck"
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
@@ -40,6 +41,7 @@ type node struct {
 	injector        *linkfault.Injector
 	transport       *transport.Transport
 	monitor         *clock.Monitor
+	clockChecker    *clockcheck.Checker
 	router          *router.Router
 	server          *server.Server
 	storage         *datadir.Directory
@@ -128,6 +130,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	if err := n.setUpClockFiles(); err != nil {
 		return err
 	}
+	n.setUpClockChecker(cluster)
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,

@@ -22,6 +22,7 @@ var eventMetrics = [...]struct {
 	{"onetrip_proposals_total", "Proposals that this node's replicas issued.", func(c *replica.Counters) uint64 { return c.Proposals }},
 	{"onetrip_executions_total", "Writes of all sites that this node's replicas executed.", func(c *replica.Counters) uint64 { return c.Executions }},
 	{"onetrip_conflicts_total", "Executed writes that met another pending write on one of their keys.", func(c *replica.Counters) uint64 { return c.ConflictExecutions }},
+	{"onetrip_local_reads_total", "Linearizable reads that this node's replicas answered without a round trip.", func(c *replica.Counters) uint64 { return c.LocalReads }},
 	{"onetrip_rejections_total", "Proposals that this node's replicas rejected.", func(c *replica.Counters) uint64 { return c.Rejections }},
 	{"onetrip_exclusions_total", "Known proposals of any site that were excluded.", func(c *replica.Counters) uint64 { return c.Exclusions }},
 	{"onetrip_epochs_total", "Epochs that this node's replicas learned of.", func(c *replica.Counters) uint64 { return c.Epochs }},

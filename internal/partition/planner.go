@@ -115,6 +115,9 @@ func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, 
 		Weights:      p.planner.traffic.getWeights(p.options.Cluster.Sites),
 		Live:         live,
 		ConflictRate: p.planner.traffic.getConflictRate(),
+
+		MaxClockError: p.GetStatus().CommonClockError,
+		ReadShare:     p.planner.traffic.getReadShare(),
 	}, nil
 }
 

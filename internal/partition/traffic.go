@@ -20,7 +20,7 @@ const (
 type trafficEstimator struct {
 	previous                  replica.Status
 	writeCounts               [knowledge.MaxSites]float64
-	conflictCount             float64
+	conflictCount, readCount  float64
 	answerCount, totalLatency float64
 }
 
@@ -31,6 +31,7 @@ func (t *trafficEstimator) addSample(status *replica.Status, answerCount int64, 
 		t.writeCounts[site] = trafficDecay*t.writeCounts[site] + float64(status.SiteWrites[site]-t.previous.SiteWrites[site])
 	}
 	t.conflictCount = trafficDecay*t.conflictCount + float64(status.ClientConflicts-t.previous.ClientConflicts)
+	t.readCount = trafficDecay*t.readCount + float64(status.ClientReads-t.previous.ClientReads)
 	t.previous = *status
 }
 
@@ -46,12 +47,20 @@ func (t *trafficEstimator) getWeights(sites []config.Site) []float64 {
 	return weights
 }
 
-func (t *trafficEstimator) getConflictRate() float64 {
+func (t *trafficEstimator) getConflictRate() float64 { return t.conflictCount / t.countWrites() }
+
+// getReadShare tends to one half while traffic is too light to measure.
+func (t *trafficEstimator) getReadShare() float64 {
+	return (t.readCount + priorWriteCount) / (t.readCount + t.countWrites() + 2*priorWriteCount)
+}
+
+// countWrites returns at least 1.
+func (t *trafficEstimator) countWrites() float64 {
 	writeCount := 1.0
 	for _, count := range t.writeCounts {
 		writeCount += count
 	}
-	return t.conflictCount / writeCount
+	return writeCount
 }
 
 func (t *trafficEstimator) getWriteLatency() time.Duration {

@@ -30,6 +30,7 @@ const (
 	KindReplicasDiffer   Kind = "replicas_differ"
 	KindClockStep        Kind = "clock_step"
 	KindWrongClocks      Kind = "wrong_clocks"
+	KindDoubtedClocks    Kind = "doubted_clocks"
 	KindNoMargin         Kind = "no_margin"
 	KindRefusals         Kind = "refusals"
 	KindSitesDown        Kind = "sites_down"
@@ -125,13 +126,17 @@ func (a *assessment) addReplicaConditions() {
 
 func (a *assessment) addClockConditions() {
 	var step time.Duration
-	var wrong knowledge.SiteSet
+	var wrong, doubting knowledge.SiteSet
+	var doubt string
 	for site := range a.getAllSites().All() {
 		for _, node := range a.Nodes[site] {
 			observation := a.Observations[node]
 			step = cmp.Or(step, observation.PendingClockStep)
 			if observation.ClockError.Abs() > maxClockError {
 				wrong = wrong.With(site)
+			}
+			if observation.ClockDoubt != "" {
+				doubting, doubt = doubting.With(site), "At "+node+", "+observation.ClockDoubt+"."
 			}
 		}
 	}
@@ -141,6 +146,9 @@ func (a *assessment) addClockConditions() {
 	} else if wrong != 0 {
 		a.addCondition(KindWrongClocks, SeverityWarning, wrong, "a wall clock is wrong at "+a.formatSites(wrong),
 			"Repair it. Keys expire on time only while a majority of the sites have right clocks.")
+	}
+	if doubting != 0 {
+		a.addCondition(KindDoubtedClocks, SeverityWarning, doubting, "reads are not local at "+a.formatSites(doubting), doubt+" Reads take a round trip until that is repaired.")
 	}
 }
 

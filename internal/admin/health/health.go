@@ -44,6 +44,8 @@ type NodeReport struct {
 	PendingClockStep time.Duration `json:"pending_clock_step,omitempty"`
 	// ClockError is how far the node's wall clock is ahead of the cluster's time, or behind it if negative.
 	ClockError time.Duration `json:"clock_error,omitempty"`
+	// ClockDoubt is the reason for which a node with max_clock_error does not trust its wall clock, or empty.
+	ClockDoubt string `json:"clock_doubt,omitempty"`
 }
 
 // Observation is the outcome of the last call to a node. The zero value is that of a node that was not called.

@@ -40,6 +40,8 @@ type Collector struct {
 	Totals     *telemetry.Totals
 	Server     *server.Server
 	Monitor    *clock.Monitor
+	// GetClockDoubt is that of report.Node.
+	GetClockDoubt func() string
 	// GetLog returns the log, which opens after the Collector is registered.
 	GetLog        func() *wal.Log
 	DataDirectory string
@@ -163,6 +165,7 @@ func (c *Collector) collectNetwork(s scrape, v report.View) {
 			s.addGauge("onetrip_link_jitter_seconds", "How much longer a slow round trip to a site takes.", jitter[own][site].Seconds(), "peer_site", name)
 		}
 	}
+	s.addGauge("onetrip_clock_doubted", "1 while this node has max_clock_error, but does not trust its wall clock for local reads.", convertBool(c.GetClockDoubt() != ""))
 	if c.Monitor.IsSynchronized() {
 		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time, or behind it if negative.", c.Monitor.GetWallClockError().Seconds())
 		s.addGauge("onetrip_clock_pending_step_seconds", "How far most wall clocks have stepped ahead, or back if negative, without accept-time.", c.Monitor.GetPendingStep().Seconds())

@@ -67,6 +67,7 @@ func describeRestore(configuration *replica.Configuration) string {
 func (r *Reporter) DescribeNode() health.NodeReport {
 	v := r.node.GetView()
 	report := health.NodeReport{Replicas: map[int]health.Replica{}, PendingClockStep: r.clock.GetPendingStep(), ClockError: r.clock.GetWallClockError()}
+	report.ClockDoubt = r.node.GetClockDoubt()
 	for id := range v.Partitions {
 		report.Replicas[int(id)], _ = r.describeReplica(v, id)
 	}

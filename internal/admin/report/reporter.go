@@ -44,6 +44,8 @@ type Node interface {
 	GetView() View
 	GetComparisonStatus(placement.PartitionID) admin.ComparisonStatus
 	HasServingRoute() bool
+	// GetClockDoubt returns health.NodeReport.ClockDoubt.
+	GetClockDoubt() string
 	// CountRefusals returns the number of availability errors that clients were sent.
 	CountRefusals() uint64
 }

@@ -89,6 +89,7 @@ func (r *Reporter) DescribePartition(_ context.Context, id placement.PartitionID
 	if configuration == nil {
 		return described, nil
 	}
+	described.HasLocalReads = configuration.Scheme.Leases.IsEnabled() && r.node.GetClockDoubt() == ""
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
 	described.IsFallback, described.Coordinator = configuration.IsFallback, v.Cluster.Sites[configuration.Coordinator].Name
 	roundTrips, _ := r.clock.GetCurrentRoundTrips()

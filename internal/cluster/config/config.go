@@ -98,6 +98,9 @@ type Cluster struct {
 	TokenRetention time.Duration
 	// StaleReadLimit is how long a disconnected site keeps answering STALEGET.
 	StaleReadLimit time.Duration
+	// MaxClockError turns on local reads, which save a round trip. It is zero by default, because a wall clock that is
+	// off by more can give stale reads. Set it where a time service bounds that error. See journal/design/local-reads.md.
+	MaxClockError time.Duration
 	// DrainDelay is how long a stopping node keeps serving after /readyz fails.
 	DrainDelay time.Duration
 	// CacheBytes bounds each node's row tables and block cache. With 0, each node derives it from its memory.

@@ -47,6 +47,11 @@ func (e *epoch) getLeases() *scheme.Leases { return &e.configuration.Scheme.Leas
 
 func (e *epoch) isLeased() bool { return e != nil && e.getLeases().IsEnabled() }
 
+// HasLeasedEpoch reports whether the replica needs Clock.Earliest.
+func (r *Replica) HasLeasedEpoch() bool {
+	return r.epochs.getLatest().isLeased() || r.epochs.getEpoch(r.positions.frontier.Epoch).isLeased()
+}
+
 func (r *Replica) getClockError(e *epoch) time.Duration {
 	return max(e.getLeases().MaxClockError, r.leases.maxClockError)
 }

@@ -87,8 +87,6 @@ type Status struct {
 	ClientReads uint64
 	// CommonClockError is the MaxClockError with which a new scheme should be leased, or zero.
 	CommonClockError time.Duration
-	// HoldsLease is the value of Replica.HoldsLease.
-	HoldsLease bool
 }
 
 // GetStatus returns the replica's current status.
@@ -113,7 +111,6 @@ func (r *Replica) GetStatus() Status {
 		SiteWrites:         r.traffic.siteWrites,
 		ClientConflicts:    r.traffic.clientConflicts,
 		ClientReads:        r.leases.ownReadCount + r.leases.peerReadCount,
-		HoldsLease:         r.leases.isHeld,
 	}
 	status.UnverifiedSites, status.MissingSiteCount = r.findBlockingUnverifiedSites()
 	if latest := r.epochs.getLatest(); latest != nil {

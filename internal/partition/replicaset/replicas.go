@@ -166,6 +166,7 @@ func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.Partit
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error) {
 			return s.fetchSnapshot(ctx, id, source)
 		},
+		ReadClockBounds: s.ReadClockBounds,
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
@@ -30,11 +31,13 @@ type Dependencies struct {
 	Logger      *slog.Logger
 	Transport   *transport.Transport
 	Monitor     *clock.Monitor
-	Router      *router.Router
-	Storage     *datadir.Directory
-	Metrics     *metrics.Registry
-	Views       *view.Holder
-	Calls       *rpc.Endpoint
+	// ReadClockBounds is that of partition.Options.
+	ReadClockBounds func() (earliest, latest order.Timestamp)
+	Router          *router.Router
+	Storage         *datadir.Directory
+	Metrics         *metrics.Registry
+	Views           *view.Holder
+	Calls           *rpc.Endpoint
 	// RequestMembership reports a peer that has shown a newer membership. It must not block.
 	RequestMembership func(peer config.NodeID)
 	// ReportFailure ends the node.

@@ -37,6 +37,8 @@ type Options struct {
 	PausesSteps bool
 	// HasLongRows makes a few writes fill a replica's journal, and its store delay execution at random.
 	HasLongRows bool
+	// MaxClockError is that of replica.Options.
+	MaxClockError time.Duration
 	// Trace, unless nil, receives one line for each fault, request, answer and status change.
 	Trace io.Writer
 }

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/scheme"
+)
+
+// firstLocalReadSeed starts the second half of each range of firstFaultyBootstrapSeed seeds. Most of its epochs are leased.
+const firstLocalReadSeed = firstFaultyBootstrapSeed / 2
+
+// intervalLag is the distance of a node's interval from the true time, at its lower end.
+const intervalLag = 60 * time.Millisecond
+
+// wallClock is the clock of a node for local reads.
+type wallClock struct {
+	// offset is within Options.MaxClockError.
+	offset time.Duration
+	// lacksSetting takes effect at the next start.
+	isDoubted, lacksSetting bool
+}
+
+func (n *Node) getMaxClockError() time.Duration {
+	if n.wallClock.lacksSetting {
+		return 0
+	}
+	return n.cluster.options.MaxClockError
+}
+
+func (n *Node) addClockBounds(now replica.Clock) replica.Clock {
+	wall := startTimestamp.Add(n.cluster.now + n.wallClock.offset)
+	if now.Earliest = wall.Add(-intervalLag); n.getMaxClockError() != 0 && !n.wallClock.isDoubted {
+		now.Earliest, now.Latest = wall, wall
+	}
+	return now
+}
+
+func hasLocalReads(seed uint64) bool { return seed%firstFaultyBootstrapSeed >= firstLocalReadSeed }
+
+// drawLeases leaves a fifth of the plans unleased.
+func (s *scenario) drawLeases(plan replica.Plan) replica.Plan {
+	if bound := s.options.MaxClockError; bound != 0 && s.drawBool(0.8) {
+		plan.Scheme.Leases = scheme.Leases{
+			MaxClockError: bound, VisibilityDelay: drawMilliseconds(s.random, 0, 100, 200, 300), Duration: drawMilliseconds(s.random, 150, 300, 900),
+		}
+	}
+	return plan
+}
+
+// startLocalReads moves the wall clocks between the ends of their range, and reads each write at every site as soon as it has executed anywhere.
+func (s *scenario) startLocalReads() {
+	bound, doubtRate := s.options.MaxClockError, drawElement(s.random, 0, 0, 0.05, 0.2)
+	s.repeatAction(drawMilliseconds(s.random, 5, 100), func() {
+		s.drawNode().wallClock = wallClock{drawElement(s.random, -bound, bound), s.drawBool(doubtRate), s.drawBool(doubtRate)}
+	})
+	s.repeatAction(500*time.Millisecond, func() {
+		if latest := s.drawNode().GetStatus().Configuration; latest != nil && !latest.Scheme.Leases.IsEnabled() {
+			s.requestRandomSwitch()
+		}
+	})
+	lengths := make([]int, s.options.KeyCount)
+	s.onFirstExecution = func() {
+		for key, list := range s.history.lists {
+			if len(list) > lengths[key] && !s.isHealed {
+				s.readAtEverySite(Key(key))
+			}
+			lengths[key] = len(list)
+		}
+	}
+}
+
+func (c *Cluster) readAtEverySite(keys ...Key) (reads []*Operation) {
+	for _, n := range c.nodes {
+		reads = append(reads, n.Submit(Command{Keys: keys, IsRead: true}))
+	}
+	return reads
+}
