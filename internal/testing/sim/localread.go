@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -75,4 +77,39 @@ func (c *Cluster) readAtEverySite(keys ...Key) (reads []*Operation) {
 		reads = append(reads, n.Submit(Command{Keys: keys, IsRead: true}))
 	}
 	return reads
+}
+
+// countRevealedWrites returns how many writes on key a new read must see.
+func (h *history) countRevealedWrites(key Key) int {
+	count := len(h.lists[key])
+	for count > 0 && h.unrevealed[h.lists[key][count-1]] {
+		count--
+	}
+	return count
+}
+
+// revealWrite dates the first execution of an unrevealed write, and of those before it on its keys, from now.
+func (h *history) revealWrite(write *Operation) {
+	if !h.unrevealed[write] {
+		return
+	}
+	delete(h.unrevealed, write)
+	for _, key := range slices.Sorted(maps.Keys(write.indexes)) {
+		if index := write.indexes[key]; index > 0 {
+			h.revealWrite(h.lists[key][index-1])
+		}
+	}
+	h.executionIndexes[write] = len(h.executionIndexes)
+}
+
+func (h *history) revealSeenWrites(read *Operation) {
+	for index, key := range read.observedKeys {
+		if length := read.Lengths[index]; length > 0 {
+			h.revealWrite(h.lists[key][length-1])
+		}
+	}
+}
+
+func (h *history) wasRevealedBefore(write, revealed *Operation) bool {
+	return !h.unrevealed[write] && h.executionIndexes[write] < h.executionIndexes[revealed]
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -15,14 +16,14 @@ import (
 
 const (
 	scriptClockError = 20 * time.Millisecond
-	// longLease outlasts a failover.
-	longLease = 1500 * time.Millisecond
+	// defaultLease outlasts a failover, and longLease a planned switch too.
+	defaultLease, longLease = 450 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // startLeasedScript gives site 0 a wall clock that is behind, and the others one that is ahead.
 func startLeasedScript(t *testing.T, plan replica.Plan, visibilityDelay time.Duration) script {
 	t.Helper()
-	plan.Scheme.Leases = scheme.Leases{MaxClockError: scriptClockError, VisibilityDelay: visibilityDelay, Duration: longLease}
+	plan.Scheme.Leases = scheme.Leases{MaxClockError: scriptClockError, VisibilityDelay: visibilityDelay, Duration: cmp.Or(plan.Scheme.Leases.Duration, defaultLease)}
 	roundTrips := buildRoundTrips(len(plan.Scheme.Roles), func(int, int) time.Duration { return 2 * linkDelay })
 	s := script{NewCluster(Options{RoundTrips: roundTrips, Limits: replica.NewLimits(10 * time.Millisecond), KeyCount: 4, MaxClockError: scriptClockError}), t}
 	for _, n := range s.nodes {
@@ -36,8 +37,8 @@ func startLeasedScript(t *testing.T, plan replica.Plan, visibilityDelay time.Dur
 }
 
 // buildDelegatePlan makes site 0 the only origin, so that it needs no close of another site.
-func buildDelegatePlan() replica.Plan {
-	plan := buildMajorityPlan(3)
+func buildDelegatePlan(siteCount int) replica.Plan {
+	plan := buildMajorityPlan(siteCount)
 	for site := range plan.Scheme.Roles {
 		plan.Scheme.Roles[site] = plan.Scheme.Roles[0]
 	}
@@ -84,7 +85,7 @@ func TestLocalReadWithLateClosesTakesBarrier(t *testing.T) {
 
 func TestCutOffDelegateStopsReadingLocallyBeforeOthersWrite(t *testing.T) {
 	for _, shouldRestart := range []bool{false, true} {
-		s := startLeasedScript(t, buildDelegatePlan(), 100*time.Millisecond)
+		s := startLeasedScript(t, buildDelegatePlan(3), 100*time.Millisecond)
 		s.isolateSite(0)
 		s.runUntil("the others change the epoch", func() bool { return s.nodes[1].GetStatus().Configuration.Epoch > 1 })
 		s.requireReadKind(0, "LocalReads")
@@ -99,12 +100,14 @@ func TestCutOffDelegateStopsReadingLocallyBeforeOthersWrite(t *testing.T) {
 
 // Site 1 accepts the successor and does not learn that it was chosen, while site 2 completes its wait.
 func TestAcceptorOfSuccessorGrantsNoLease(t *testing.T) {
-	s := startLeasedScript(t, buildDelegatePlan(), 100*time.Millisecond)
+	s := startLeasedScript(t, buildDelegatePlan(3), 100*time.Millisecond)
 	s.isolateSite(0)
 	s.GetLink(1, 0).IsCut = false
-	s.runUntil("site 2 learns the successor", func() bool { return s.nodes[2].GetStatus().Configuration.Epoch > 1 })
+	s.runUntil("site 1 starts a ballot", func() bool { return s.nodes[1].GetStatus().Counters.Ballots > 0 })
+	s.runFor(3 * linkDelay) // The promise has left, and the acceptance has not.
 	s.GetLink(2, 1).IsCut = true
-	if s.runFor(2 * longLease); s.nodes[1].GetStatus().Configuration.Epoch != 1 {
+	s.runUntil("site 2 learns the successor", func() bool { return s.nodes[2].GetStatus().Configuration.Epoch > 1 })
+	if s.runFor(defaultLease * 5 / 4); s.nodes[1].GetStatus().Configuration.Epoch != 1 {
 		t.Fatal("site 1 has learned the successor")
 	}
 	s.GetLink(2, 1).IsCut, s.GetLink(1, 0).IsCut = false, true
@@ -114,8 +117,8 @@ func TestAcceptorOfSuccessorGrantsNoLease(t *testing.T) {
 }
 
 func TestFenceSettlesOnlyAfterLeasesHaveEnded(t *testing.T) {
-	plan := buildDelegatePlan()
-	plan.Ownership = buildOwnership(4)
+	plan := buildDelegatePlan(3)
+	plan.Ownership, plan.Scheme.Leases.Duration = buildOwnership(4), longLease
 	s := startLeasedScript(t, plan, 100*time.Millisecond)
 	s.isolateSite(0)
 	s.runUntil("the others change the epoch", func() bool { return s.nodes[1].GetStatus().Configuration.Epoch > 1 })
@@ -125,7 +128,9 @@ func TestFenceSettlesOnlyAfterLeasesHaveEnded(t *testing.T) {
 }
 
 func TestRestartedReplicaRevealsNoWriteEarly(t *testing.T) {
-	s := startLeasedScript(t, buildDelegatePlan(), 2*time.Second)
+	plan := buildDelegatePlan(5)
+	plan.Scheme.Leases.Duration = longLease
+	s := startLeasedScript(t, plan, 2*time.Second)
 	write := s.submitWrite(2)
 	s.runFor(200 * time.Millisecond)
 	s.isolateSite(0)
@@ -138,11 +143,16 @@ func TestRestartedReplicaRevealsNoWriteEarly(t *testing.T) {
 }
 
 func TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten(t *testing.T) {
-	s := startLeasedScript(t, buildMajorityPlan(5), 60*time.Millisecond)
-	s.GetLink(1, 0).Delay = 4 * linkDelay
-	for index := range 300 {
-		if index%10 < 2 {
-			s.nodes[1+index%3].Submit(Command{Keys: []Key{Key(index % 2)}})
+	s := startLeasedScript(t, buildMajorityPlan(5), 130*time.Millisecond)
+	for from := range s.GetSites().All() {
+		for to := range s.GetSites().All() {
+			s.GetLink(from, to).Delay = 8 * linkDelay
+		}
+	}
+	s.runFor(2 * time.Second)
+	for range 300 {
+		if s.drawBool(0.25) {
+			drawElement(s.random, s.nodes...).Submit(Command{Keys: []Key{Key(s.random.IntN(2))}})
 		}
 		s.readAtEverySite(0, 1)
 		s.runFor(9 * time.Millisecond)

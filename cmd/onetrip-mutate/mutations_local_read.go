@@ -1,0 +1,32 @@
+package main
+
+// localReadMutations breaks each of the rules L1 to L7 in docs/local-read-safety.md.
+var localReadMutations = []mutation{
+	{"rule L1: a proposal executes before it is visible", "consensus/replica/lease.go",
+		"return r.getLowerTime(e).Add(-e.getLeases().VisibilityDelay)", "return order.MaxTimestamp - 1",
+		"testing/sim.TestLocalReadSeesWriteThatHasJustExecuted"},
+	{"rule L1: early votes clear a proposal before it is visible", "consensus/replica/candidates.go",
+		"p.timestamp > visibleLimit", "false",
+		"testing/sim.TestLocalReadSeesWriteThatHasJustExecuted"},
+	{"rule L1: the clocks have no error", "consensus/replica/lease.go",
+		"max(e.getLeases().MaxClockError, r.leases.maxClockError)", "0",
+		"testing/sim.TestLocalReadSeesWriteThatHasJustExecuted"},
+	{"rule L2: an acceptor of the successor keeps granting", "consensus/replica/lease.go",
+		" && len(e.instances[topicNext].acceptor.Accepted.Value) == 0", "",
+		"testing/sim.TestAcceptorOfSuccessorGrantsNoLease"},
+	{"rule L3: a minority's grants suffice", "consensus/replica/lease.go",
+		"grantCount >= r.getMajority()", "grantCount >= r.getMajority()-1",
+		"testing/sim.TestCutOffDelegateStopsReadingLocallyBeforeOthersWrite"},
+	{"rule L4: a local read waits for no close", "consensus/replica/localread.go",
+		" && e.getHorizon() >= position.Timestamp", "",
+		"testing/sim.TestLocalReadWithLateClosesTakesBarrier"},
+	{"rule L5: an epoch ends before its leases", "consensus/replica/lease.go",
+		" && r.now.Monotonic >= e.leasesEndAt", "",
+		"testing/sim.TestFenceSettlesOnlyAfterLeasesHaveEnded"},
+	{"rule L6: a key changes during a local read", "consensus/replica/localread.go",
+		"r.watchReads(reads, true)", "for _, q := range reads {\nq.isLocal = true\n}",
+		"testing/sim.TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten"},
+	{"rule L7: a restarted replica reveals its log", "consensus/replica/lease.go",
+		"r.positions.frontier.Timestamp <= r.getFrontierLimit()", "true",
+		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},
+}
