@@ -3,7 +3,7 @@ package main
 // localReadMutations breaks each of the rules L1 to L7 in docs/local-read-safety.md.
 var localReadMutations = []mutation{
 	{"rule L1: a proposal executes before it is visible", "consensus/replica/lease.go",
-		"return r.getLowerTime(e).Add(-e.getLeases().VisibilityDelay)", "return order.MaxTimestamp - 1",
+		"return r.getLowerTime(e).Add(-e.getLeases().VisibilityDelay)", "return unsynchronizedLimit - 1",
 		"testing/sim.TestLocalReadSeesWriteThatHasJustExecuted"},
 	{"rule L1: early votes clear a proposal before it is visible", "consensus/replica/candidates.go",
 		"p.timestamp > visibleLimit", "false",
@@ -27,6 +27,9 @@ var localReadMutations = []mutation{
 		"r.watchReads(reads, true)", "for _, q := range reads {\nq.isLocal = true\n}",
 		"testing/sim.TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten"},
 	{"rule L7: a restarted replica reveals its log", "consensus/replica/lease.go",
-		"r.positions.frontier.Timestamp <= r.getFrontierLimit()", "true",
+		"r.positions.frontier.Timestamp <= limit && ", "",
+		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},
+	{"rule L7: a replica without a clock answers reads", "consensus/replica/lease.go",
+		" && limit != unsynchronizedLimit", "",
 		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},
 }

@@ -50,6 +50,9 @@ func (r *Replica) executeAndAdvance() {
 
 // buildBatch adds each committed proposal that no conflicting proposal, known or possible, can still precede.
 func (r *Replica) buildBatch() {
+	if r.positions.frontier.Timestamp > r.getFrontierLimit() { // Rule L1, after rule L7 has raised the frontier.
+		return
+	}
 	var delayed []*proposal
 	r.scheduler.prefetchCandidates(r.executor.batchLimit)
 	for scope := delayNone; len(r.scheduler.candidates) > 0 && len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {

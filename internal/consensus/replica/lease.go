@@ -14,6 +14,9 @@ import (
 // maxSlewDivisor bounds how much faster than the true time a time daemon can run the monotonic clock.
 const maxSlewDivisor = 8
 
+// unsynchronizedLimit is the visible limit of a replica that has no clock yet, and so neither proposes nor votes (rule L7).
+const unsynchronizedLimit = order.MaxTimestamp - 1
+
 const reasonUnboundedClocks = "a site lacks max_clock_error, or most sites doubt their clocks"
 
 // leaseReport is the part of a header that concerns local reads.
@@ -39,8 +42,7 @@ type leaseState struct {
 	// ownReadCount counts this site's reads, and peerReadCount those that the other sites have reported.
 	ownReadCount, peerReadCount uint64
 	// isHeld is the result of holdsLease in the last step. It only selects the queue of a new read.
-	isHeld         bool
-	isExecutingLog bool
+	isHeld bool
 }
 
 func (e *epoch) getLeases() *scheme.Leases { return &e.configuration.Scheme.Leases }
@@ -76,8 +78,8 @@ func (r *Replica) getVisibleLimit(e *epoch) order.Timestamp {
 	switch {
 	case !e.isLeased() || e.leasesEndAt != 0 && r.now.Monotonic >= e.leasesEndAt:
 		return order.MaxTimestamp
-	case r.leases.isExecutingLog:
-		return order.MaxTimestamp - 1
+	case r.now.Timestamp == 0:
+		return unsynchronizedLimit
 	}
 	return r.getLowerTime(e).Add(-e.getLeases().VisibilityDelay)
 }
@@ -88,7 +90,8 @@ func (r *Replica) getFrontierLimit() order.Timestamp {
 
 // isFrontierVisible reports whether a read may reveal what this replica has executed (rule L7).
 func (r *Replica) isFrontierVisible() bool {
-	return r.positions.frontier.Timestamp <= r.getFrontierLimit()
+	limit := r.getFrontierLimit()
+	return r.positions.frontier.Timestamp <= limit && limit != unsynchronizedLimit
 }
 
 // buildLeaseReport applies rule L2.

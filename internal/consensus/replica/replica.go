@@ -156,8 +156,6 @@ func (r *Replica) FlushIfDue(now Clock) *Output {
 func (r *Replica) ExecuteLog(now Clock) {
 	defer func(startBatch func(int) bool) { r.executor.startBatch = startBatch }(r.executor.startBatch)
 	r.executor.startBatch = nil
-	r.leases.isExecutingLog = true
-	defer func() { r.leases.isExecutingLog = false }()
 	for r.processInputs(now); r.scheduler.cancelPrefetchWaits() || r.IsPaused(); {
 		r.processInputs(now)
 	}

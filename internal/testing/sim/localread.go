@@ -38,6 +38,11 @@ func (n *Node) addClockBounds(now replica.Clock) replica.Clock {
 	return now
 }
 
+// isHidingWrites reports whether rule L7 lets the replica execute writes that no client may see yet.
+func (n *Node) isHidingWrites() bool {
+	return n.cluster.options.MaxClockError != 0 && n.getClock().Timestamp == 0
+}
+
 func hasLocalReads(seed uint64) bool { return seed%firstFaultyBootstrapSeed >= firstLocalReadSeed }
 
 // drawLeases leaves a fifth of the plans unleased.

@@ -98,22 +98,20 @@ func TestCutOffDelegateStopsReadingLocallyBeforeOthersWrite(t *testing.T) {
 	}
 }
 
-// Site 1 accepts the successor and does not learn that it was chosen, while site 2 completes its wait.
+// Site 1 accepts the successor and does not learn that it was chosen, while site 2 completes its wait. Site 0 must then have no lease.
 func TestAcceptorOfSuccessorGrantsNoLease(t *testing.T) {
 	s := startLeasedScript(t, buildDelegatePlan(3), 100*time.Millisecond)
 	s.isolateSite(0)
-	s.GetLink(1, 0).IsCut = false
+	s.nodes[1].RequestSwitch(buildMajorityPlan(3))
 	s.runUntil("site 1 starts a ballot", func() bool { return s.nodes[1].GetStatus().Counters.Ballots > 0 })
 	s.runFor(3 * linkDelay) // The promise has left, and the acceptance has not.
 	s.GetLink(2, 1).IsCut = true
 	s.runUntil("site 2 learns the successor", func() bool { return s.nodes[2].GetStatus().Configuration.Epoch > 1 })
+	s.GetLink(1, 0).IsCut = false
 	if s.runFor(defaultLease * 5 / 4); s.nodes[1].GetStatus().Configuration.Epoch != 1 {
 		t.Fatal("site 1 has learned the successor")
 	}
-	s.GetLink(2, 1).IsCut, s.GetLink(1, 0).IsCut = false, true
-	s.runUntil("site 2 serves", func() bool { return s.GetServingSites().Has(2) })
-	s.requireExecuted(s.submitWrite(2))
-	s.runFor(time.Second)
+	s.requireOutcome(s.submitRead(0), replica.OutcomeNoQuorum)
 }
 
 func TestFenceSettlesOnlyAfterLeasesHaveEnded(t *testing.T) {
@@ -128,25 +126,28 @@ func TestFenceSettlesOnlyAfterLeasesHaveEnded(t *testing.T) {
 }
 
 func TestRestartedReplicaRevealsNoWriteEarly(t *testing.T) {
-	plan := buildDelegatePlan(5)
-	plan.Scheme.Leases.Duration = longLease
-	s := startLeasedScript(t, plan, 2*time.Second)
-	write := s.submitWrite(2)
-	s.runFor(200 * time.Millisecond)
-	s.isolateSite(0)
-	s.nodes[1].Crash(true)
-	if s.nodes[1].Start(); !write.HasTakenEffect() {
-		t.Fatal("the restarted replica has not executed its log")
+	for _, clockDelay := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+		plan := buildDelegatePlan(5)
+		plan.Scheme.Leases.Duration = longLease
+		s := startLeasedScript(t, plan, 2*time.Second)
+		write := s.submitWrite(2)
+		s.runFor(200 * time.Millisecond)
+		s.isolateSite(0)
+		s.nodes[1].Crash(true)
+		s.nodes[1].ClockDelay = clockDelay
+		if s.nodes[1].Start(); !write.HasTakenEffect() {
+			t.Fatal("the restarted replica has not executed its log")
+		}
+		s.requireWriteCount(1, 1)
+		s.requireOutcome(s.submitRead(0), replica.OutcomeNoQuorum)
 	}
-	s.requireWriteCount(1, 1)
-	s.requireOutcome(s.submitRead(0), replica.OutcomeNoQuorum)
 }
 
 func TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten(t *testing.T) {
 	s := startLeasedScript(t, buildMajorityPlan(5), 130*time.Millisecond)
 	for from := range s.GetSites().All() {
 		for to := range s.GetSites().All() {
-			s.GetLink(from, to).Delay = 8 * linkDelay
+			s.GetLink(from, to).Delay = s.drawDuration(6 * linkDelay)
 		}
 	}
 	s.runFor(2 * time.Second)
