@@ -22,6 +22,7 @@ var mutations = slices.Concat(
 	payloadMutations,
 	progressMutations,
 	readMutations,
+	localReadMutations,
 	refundMutations,
 	evalMutations,
 	rerouteMutations,

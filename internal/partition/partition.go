@@ -50,6 +50,8 @@ type Options struct {
 	// These two are those of replica.Options.
 	GetSendBudget  func(to knowledge.Site) int
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
+	// ReadClockBounds returns the Earliest and Latest of a replica.Clock. It is called only for local reads.
+	ReadClockBounds func() (earliest, latest order.Timestamp)
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
 	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error)
 	// OnSilence, if set, runs on the loop when the replica at site becomes silent, before IsServing shows the effect.
@@ -132,6 +134,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		SiteCount:          len(options.Cluster.Sites),
 		Machine:            stateMachine,
 		Limits:             limits,
+		MaxClockError:      options.Cluster.MaxClockError,
 		DiskProof:          options.ProofFile.LoadProof(),
 		Random:             func() uint64 { return rand.Uint64() | 1 },
 		TimeSource:         timeSource{p},
@@ -192,9 +195,9 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.fetchSnapshotIfNeeded(loopContext)
 		}
 		if !p.replica.IsPaused() || p.executor.isBusy {
-			deadline := p.replica.GetDeadline()
+			deadline := p.replica.GetStepDeadline()
 			isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
-			p.inbox.finishStep(p.isSyncing || isFlushImminent)
+			p.inbox.finishStep(p.isSyncing && !p.replica.HoldsLease() || isFlushImminent)
 			p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
 		}
 		for p.executor.isOverdue() {
@@ -303,6 +306,7 @@ func (p *Partition) readClock() replica.Clock {
 	now := replica.Clock{Monotonic: time.Since(p.start)}
 	if p.options.Monitor.IsSynchronized() {
 		now.Timestamp = p.options.Monitor.Now()
+		p.addClockBounds(&now)
 	}
 	return now
 }

@@ -31,12 +31,15 @@ type history struct {
 	departures map[Key]int
 	// executionIndexes has the order in which the writes were first executed by any replica.
 	executionIndexes map[*Operation]int
+	// unrevealed writes were executed only by a node that isHidingWrites, and no read has seen them (rule L7).
+	unrevealed map[*Operation]bool
 	// lastRead is the last read that differed from the read before it.
 	lastRead *Operation
 }
 
 func newHistory(c *Cluster, keyCount int) history {
-	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}, executionIndexes: map[*Operation]int{}}
+	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}, executionIndexes: map[*Operation]int{},
+		unrevealed: map[*Operation]bool{}}
 }
 
 // addOperation registers a new operation and returns its payload. Equal consecutive reads get the
@@ -53,7 +56,7 @@ func (h *history) addOperation(operation *Operation) []byte {
 		}
 	}
 	for _, key := range operation.observedKeys {
-		operation.minLengths = append(operation.minLengths, len(h.lists[key]))
+		operation.minLengths = append(operation.minLengths, h.countRevealedWrites(key))
 	}
 	encoded := operation
 	if operation.IsRead && !operation.IsScript {
@@ -89,6 +92,9 @@ func (h *history) checkWrite(m *machine, write *Operation, position order.Positi
 	if !write.HasTakenEffect() {
 		h.appendWrite(write, position, keys)
 	}
+	if !m.node.isHidingWrites() {
+		h.revealWrite(write)
+	}
 	if write.position != position {
 		c.failf("site %d executes %v at %s; it was executed at %s", site, write, formatPosition(position), formatPosition(write.position))
 	}
@@ -120,7 +126,7 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 	if c.onFirstExecution != nil {
 		c.Schedule(0, c.onFirstExecution)
 	}
-	h.executionIndexes[write] = len(h.executionIndexes)
+	h.unrevealed[write] = true
 	write.position, write.indexes = position, make(map[Key]int, len(keys))
 	for _, key := range keys {
 		list := h.lists[key]
@@ -176,6 +182,7 @@ func (h *history) checkAnswer(operation *Operation) {
 	case len(operation.Lengths) != len(operation.observedKeys):
 		c.failf("%v has the reply %v; expected %d lengths", operation, operation.Lengths, len(operation.observedKeys))
 	case operation.IsRead:
+		h.revealSeenWrites(operation)
 		h.checkRead(operation)
 		h.checkSnapshot(operation)
 		h.checkClaimedRead(operation)
@@ -236,7 +243,7 @@ func (h *history) checkSnapshot(read *Operation) {
 				continue
 			}
 			seen := h.lists[seenKey][read.Lengths[seenIndex]-1]
-			if missed.position.IsBefore(seen.position) || len(read.Keys) > 0 && h.executionIndexes[missed] < h.executionIndexes[seen] {
+			if missed.position.IsBefore(seen.position) || len(read.Keys) > 0 && h.wasRevealedBefore(missed, seen) {
 				h.cluster.failf("%v is no snapshot: it sees %v but not the earlier %v", read, seen, missed)
 			}
 		}

@@ -38,6 +38,7 @@ type Node struct {
 	rejoinEpoch order.Epoch
 	diskLoss    *diskLoss
 	runNumber   int
+	wallClock   wallClock
 	incarnation replica.IncarnationID // at the last flush
 	process
 }
@@ -113,6 +114,7 @@ func (n *Node) Start() {
 			return c.GetLink(from, n.site).hasSlowMessage(c.now, period)
 		},
 	}
+	options.MaxClockError = n.getMaxClockError()
 	if c.options.PausesSteps {
 		options.ReadMonotonic = func() time.Duration { return c.drawDuration(time.Second) }
 		options.StartBatch = n.startBatch
@@ -219,7 +221,7 @@ func (n *Node) getClock() replica.Clock {
 	if now < n.startedAt+n.ClockDelay {
 		return replica.Clock{Monotonic: now - n.startedAt}
 	}
-	return replica.Clock{Monotonic: now - n.startedAt, Timestamp: startTimestamp.Add(now + n.ClockSkew)}
+	return n.addClockBounds(replica.Clock{Monotonic: now - n.startedAt, Timestamp: startTimestamp.Add(now + n.ClockSkew)})
 }
 
 // scheduleInRun calls action after delay, unless the node has crashed by then.

@@ -64,6 +64,9 @@ func RunSeed(seed uint64, trace io.Writer) Report {
 		options.PausesSteps, options.HasLongRows = random.IntN(4) > 0, random.IntN(4) > 0
 		globalRate = drawElement(random, 0, 0.02, 0.1, 0.5)
 	}
+	if hasLocalReads(seed) {
+		options.MaxClockError = drawMilliseconds(random, 1, 10, 40)
+	}
 	s := &scenario{Cluster: NewCluster(options), globalRate: globalRate}
 	s.tracef("round trips %v, limits %+v", options.RoundTrips, options.Limits)
 	err := s.runPhases()
@@ -103,7 +106,7 @@ func (c *Cluster) injectsOutdatedTimeBounds() bool {
 
 func (s *scenario) runPhases() error {
 	s.counts[fmt.Sprintf("ClustersOf%d", len(s.nodes))]++
-	plan := drawPlan(s.random, len(s.nodes), s.GetSites())
+	plan := s.drawLeases(drawPlan(s.random, len(s.nodes), s.GetSites()))
 	s.tracef("scheme %+v", plan.Scheme)
 	if s.hasSlotMigrations() {
 		plan.Ownership = buildOwnership(s.options.KeyCount)
@@ -117,6 +120,9 @@ func (s *scenario) runPhases() error {
 	s.degradeEnvironment()
 	s.repeatAction(drawMilliseconds(s.random, 15, 40, 100, 200), s.submitCommands)
 	s.startFaults()
+	if hasLocalReads(s.options.Seed) {
+		s.startLocalReads()
+	}
 	if s.hasSlotMigrations() {
 		s.startSlotMigrations()
 	}
@@ -272,7 +278,7 @@ func (s *scenario) submitCommands() {
 func (s *scenario) requestRandomSwitch() {
 	n := s.drawNode()
 	if current := n.GetStatus().Configuration; current != nil {
-		plan := drawPlan(s.random, len(s.nodes), current.Scheme.Live)
+		plan := s.drawLeases(drawPlan(s.random, len(s.nodes), current.Scheme.Live))
 		s.tracef("site %d requests scheme %+v", n.site, plan.Scheme)
 		n.RequestSwitch(plan)
 	}
