@@ -167,7 +167,7 @@ func (d *deferral) getDelay(now time.Duration) time.Duration {
 // If site is this one's delegate and has had no such queue lately, it returns how long requests have waited for the link to it.
 func (r *Replica) getForwardDelay(site knowledge.Site) (delay time.Duration) {
 	switch latest := r.epochs.getLatest(); {
-	case latest == nil:
+	case latest == nil || latest.isFrozen(): // No flush ends the deferrals of a frozen epoch.
 	case latest.getStream(site, mainLane).origin == r.site:
 		for index := range latest.streams {
 			if s := &latest.streams[index]; s.deferral.isShared || s.id.getSite() == site {

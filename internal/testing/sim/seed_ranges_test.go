@@ -33,3 +33,10 @@ func checkSeedRange(t *testing.T, firstSeed uint64, expectedEvent string) {
 		t.Errorf("no seed covers %s", expectedEvent)
 	}
 }
+
+// In this seed an epoch freezes while its delegate defers forwarded proposals.
+func TestDelegateOfFrozenEpochStaysConnected(t *testing.T) {
+	for _, failure := range RunSeed(FirstSlotMigrationSeed+firstLocalReadSeed+463, nil).Failures {
+		t.Error(failure.Err)
+	}
+}
