@@ -25,7 +25,7 @@ var localReadMutations = []mutation{
 		"testing/sim.TestFenceSettlesOnlyAfterLeasesHaveEnded"},
 	{"rule L6: a key changes during a local read", "consensus/replica/localread.go",
 		"r.watchReads(reads, true)", "for _, q := range reads {\nq.isLocal = true\n}",
-		"testing/sim.TestLocalReadSeeds"},
+		"testing/sim.TestLocalReadOfSeveralKeysRestartsAfterChange"},
 	{"rule L7: a restarted replica reveals its log", "consensus/replica/lease.go",
 		"r.positions.frontier.Timestamp <= limit && ", "",
 		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},

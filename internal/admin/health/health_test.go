@@ -103,10 +103,13 @@ func TestAssessClusterNamesEffectAndCause(t *testing.T) {
 			i.changeReplicas(0b10, func(r *Replica) { r.UnusableReason = "is blocked" })
 		}, SeverityWarning, 2},
 		"Writes commit, but absolute deadlines are refused": {func(i *Input) {
-			i.Observations["c0"] = Observation{NodeReport: NodeReport{i.Observations["c0"].Replicas, time.Hour, time.Hour}, Round: 2}
+			i.Observations["c0"] = Observation{NodeReport: NodeReport{Replicas: i.Observations["c0"].Replicas, PendingClockStep: time.Hour, ClockError: time.Hour}, Round: 2}
 		}, SeverityCritical, 3},
 		"Writes commit, but a wall clock is wrong at c": {func(i *Input) {
 			i.Observations["c0"] = Observation{NodeReport: NodeReport{Replicas: i.Observations["c0"].Replicas, ClockError: -time.Hour}, Round: 2}
+		}, SeverityWarning, 3},
+		"Writes commit, but reads are not local at c": {func(i *Input) {
+			i.Observations["c0"] = Observation{NodeReport: NodeReport{Replicas: i.Observations["c0"].Replicas, ClockDoubt: "cause"}, Round: 2}
 		}, SeverityWarning, 3},
 		"Writes commit, but 95% of the commands are refused or unknown": {func(i *Input) { i.RefusalShare = 0.95 }, SeverityCritical, 3},
 		"Writes commit, but some commands are refused or unknown":       {func(i *Input) { i.RefusalShare = 0.01 }, SeverityWarning, 3},

@@ -77,11 +77,10 @@ func (s *scenario) startLocalReads() {
 	}
 }
 
-func (c *Cluster) readAtEverySite(keys ...Key) (reads []*Operation) {
+func (c *Cluster) readAtEverySite(keys ...Key) {
 	for _, n := range c.nodes {
-		reads = append(reads, n.Submit(Command{Keys: keys, IsRead: true}))
+		n.Submit(Command{Keys: keys, IsRead: true})
 	}
-	return reads
 }
 
 // countRevealedWrites returns how many writes on key a new read must see.

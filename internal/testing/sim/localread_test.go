@@ -163,6 +163,25 @@ func TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten(t *testing.T) {
 	}
 }
 
+// The read waits for the first write. Meanwhile the third executes at the reader, and the second does not.
+func TestLocalReadOfSeveralKeysRestartsAfterChange(t *testing.T) {
+	s := startLeasedScript(t, buildMajorityPlan(5), 60*time.Millisecond)
+	for to := range knowledge.NewSiteSet(2, 3, 4).All() {
+		s.GetLink(0, to).Delay, s.GetLink(1, to).Delay = 170*time.Millisecond, 170*time.Millisecond
+	}
+	s.runFor(500 * time.Millisecond)
+	s.submitWrite(1)
+	s.runFor(40 * time.Millisecond)
+	s.submitWrite(1)
+	s.runFor(20 * time.Millisecond)
+	s.nodes[2].Submit(Command{Keys: []Key{1}})
+	for range 10 {
+		s.runFor(10 * time.Millisecond)
+		s.readAtEverySite(0, 1)
+	}
+	s.requireConvergence("LocalReads")
+}
+
 func TestLeasesEndWhenMostClocksAreDoubtedOrOneIsUnbounded(t *testing.T) {
 	for _, change := range []func(*Node){
 		func(n *Node) { n.wallClock.isDoubted = true },
