@@ -117,3 +117,13 @@ func (h *history) revealSeenWrites(read *Operation) {
 func (h *history) wasRevealedBefore(write, revealed *Operation) bool {
 	return !h.unrevealed[write] && h.executionIndexes[write] < h.executionIndexes[revealed]
 }
+
+// recheckSnapshots also compares each read with the writes that first executed after its answer.
+func (c *Cluster) recheckSnapshots() error {
+	for _, operation := range c.history.operations {
+		if operation.IsRead && operation.IsAcknowledged() {
+			c.history.checkSnapshot(operation)
+		}
+	}
+	return c.err
+}

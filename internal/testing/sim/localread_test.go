@@ -158,6 +158,7 @@ func TestLocalReadOfSeveralKeysIsSnapshotWhileTheyAreWritten(t *testing.T) {
 		s.readAtEverySite(0, 1)
 		s.runFor(9 * time.Millisecond)
 	}
+	testutil.RequireNoError(t, s.recheckSnapshots())
 	if counts := s.GetCounts(); counts["LocalReads"] < counts["ProposedReads"]/2 {
 		t.Errorf("%d reads are local and %d proposed; expected over a third to be local", counts["LocalReads"], counts["ProposedReads"])
 	}
@@ -180,6 +181,7 @@ func TestLocalReadOfSeveralKeysRestartsAfterChange(t *testing.T) {
 		s.readAtEverySite(0, 1)
 	}
 	s.requireConvergence("LocalReads")
+	testutil.RequireNoError(t, s.recheckSnapshots())
 }
 
 func TestLeasesEndWhenMostClocksAreDoubtedOrOneIsUnbounded(t *testing.T) {

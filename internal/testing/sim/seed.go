@@ -69,7 +69,7 @@ func RunSeed(seed uint64, trace io.Writer) Report {
 	}
 	s := &scenario{Cluster: NewCluster(options), globalRate: globalRate}
 	s.tracef("round trips %v, limits %+v", options.RoundTrips, options.Limits)
-	err := s.runPhases()
+	err := cmp.Or(s.runPhases(), s.recheckSnapshots())
 	report := Report{Counts: s.GetCounts(), Digest: s.GetDigest()}
 	if err != nil {
 		report.Failures = []Failure{{seed, err}}
