@@ -109,6 +109,10 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 		return false, true
 	}
 	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
+	// Paced slots keep all processors near saturation, where a slightly busier one has far longer backlogs than the median.
+	if r.getPeerSlotRate() > 0 {
+		stallDelay = max(stallDelay, slowFactor*minSlowDelay)
+	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.

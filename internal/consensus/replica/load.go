@@ -38,6 +38,10 @@ func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest ti
 // the mean of the connected peers' rates other than 0, or else 0.
 func (r *Replica) ShareSlotRate(rate uint32) (mean float64) {
 	r.peers[r.site].header.slotRate = rate
+	return r.getPeerSlotRate()
+}
+
+func (r *Replica) getPeerSlotRate() float64 {
 	var sum, count float64
 	for site := range r.links.getConnectedPeers().All() {
 		if reported := r.peers[site].header.slotRate; reported > 0 {

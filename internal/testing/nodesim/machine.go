@@ -174,3 +174,9 @@ func (m *Machine) SetClockSkew(skew time.Duration) {
 func (m *Machine) GetAdminClient() admin.Client {
 	return admin.Client{Address: m.AdminAddress, Credentials: m.cluster.getCredentials()}
 }
+
+// SetExecutionCost sets the CPU time of each proposal's execution, until the process ends.
+func (m *Machine) SetExecutionCost(cost time.Duration) {
+	m.logAction("set execution cost", "cost", cost)
+	m.process.processor.extraExecutionCost.Store(int64(cost - executionCost))
+}

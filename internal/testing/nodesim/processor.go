@@ -32,6 +32,8 @@ type processor struct {
 	// unpaidCost is the time for which the thread has yet to sleep.
 	unpaidCost atomic.Int64
 	slowdown   atomic.Int64
+	// extraExecutionCost is added to executionCost.
+	extraExecutionCost atomic.Int64
 
 	resumed  sync.Cond
 	isPaused bool
@@ -84,7 +86,7 @@ func (p *processor) wrapMachine(wrapped replica.StateMachine) replica.StateMachi
 }
 
 func (m chargedMachine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) ([]byte, []order.KeyHash) {
-	m.processor.spendTime(executionCost)
+	m.processor.spendTime(executionCost + time.Duration(m.processor.extraExecutionCost.Load()))
 	return m.StateMachine.Execute(position, keys, payload, needsReply)
 }
 

@@ -1,0 +1,118 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// At the simulated cost of a write, the initial limits of admission hold seconds of work. That backlog ends by hotShowOnsetEnd.
+const hotShowOnsetEnd, hotShowDuration = 6 * time.Second, 10 * time.Second
+
+// showLoad is an open-loop load of writes. Its rate and its connections are those of each site.
+type showLoad struct {
+	name                             string
+	showCount, connectionCount, rate int
+	start                            time.Duration
+
+	mutex sync.Mutex
+	// floors has the latencies of the answered writes, by the second of their reply.
+	floors [(hotShowDuration + ReplyLimit) / time.Second][]float64
+	// refusalCount counts from hotShowOnsetEnd on.
+	refusalCount int
+}
+
+func (l *showLoad) startConnections(ctx context.Context, c *Cluster, group *errgroup.Group) {
+	for site := range c.Sites {
+		for index := range l.connectionCount {
+			group.Go(func() error { return l.runConnection(ctx, c, site, index) })
+		}
+	}
+}
+
+func (l *showLoad) runConnection(ctx context.Context, c *Cluster, site, firstIndex int) error {
+	socket, err := c.clients.DialContext(ctx, "tcp", c.Sites[site][0].ClientAddress)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = socket.Close() }()
+	getDueTime := func(index int) time.Duration { return l.start + time.Duration(index)*time.Second/time.Duration(l.rate) }
+	go func() {
+		for index := firstIndex; getDueTime(index) < hotShowDuration; index += l.connectionCount {
+			c.SleepUntil(getDueTime(index))
+			// After an error, the read fails too.
+			_, _ = fmt.Fprintf(socket, "DECR {%s%d}:available\r\n", l.name, (index*len(c.Sites)+site)%l.showCount)
+		}
+	}()
+	replies, floor := resp.NewReplyReader(socket), c.scenario.Workload.Topology.GetFloor(knowledge.Site(site))
+	for index := firstIndex; getDueTime(index) < hotShowDuration; index += l.connectionCount {
+		reply, err := replies.ReadEncoded()
+		isRefused := bytes.Equal(reply, router.ReplyOverloaded.Data)
+		if err != nil || !isRefused && resp.Type(reply[0]) == resp.TypeError {
+			return fmt.Errorf("a %s write at site %d has the reply %q and the error %w", l.name, site, reply, err)
+		}
+		l.mutex.Lock()
+		if now := c.GetOffset(); !isRefused {
+			l.floors[now/time.Second] = append(l.floors[now/time.Second], float64(now-getDueTime(index))/float64(floor))
+		} else if now >= hotShowOnsetEnd {
+			l.refusalCount++
+		}
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// summarizeReplies describes the writes that were answered after the onset. The latencies are in floors.
+func (l *showLoad) summarizeReplies() (rate, mean, p99 float64) {
+	floors := slices.Concat(l.floors[hotShowOnsetEnd/time.Second : hotShowDuration/time.Second]...)
+	if len(floors) == 0 {
+		return 0, 0, 0
+	}
+	slices.Sort(floors)
+	for _, latency := range floors {
+		mean += latency / float64(len(floors))
+	}
+	return float64(len(floors)) / (hotShowDuration - hotShowOnsetEnd).Seconds(), mean, floors[len(floors)*99/100]
+}
+
+func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		hot := &showLoad{name: "onsale", showCount: 1, connectionCount: 200, rate: 2000, start: time.Second} // No quiet show has its slot.
+		shared := &showLoad{name: "shared", showCount: 1000, connectionCount: 1, rate: 50}
+		pooled := &showLoad{name: "pooled", showCount: 1000, connectionCount: 50, rate: 50}
+		result := runScenario(t, Scenario{Seed: seed, Workload: newBookingLoad(t, hotShowDuration), InjectFaults: func(ctx context.Context, c *Cluster) error {
+			c.applyAt(0, func(m *Machine) { m.SetExecutionCost(180 * time.Microsecond) })
+			var group errgroup.Group
+			for _, load := range []*showLoad{hot, shared, pooled} {
+				load.startConnections(ctx, c, &group)
+			}
+			return group.Wait()
+		}})
+		result.requireServiceFrom(hotShowOnsetEnd)
+		goodput, _, _ := hot.summarizeReplies()
+		for _, quiet := range []*showLoad{shared, pooled} {
+			rate, mean, p99 := quiet.summarizeReplies()
+			t.Logf("%s: %d writes are refused, and the others take %.3f / %.3f floors", quiet.name, quiet.refusalCount, mean, p99)
+			if goodput += rate; rate == 0 || quiet.refusalCount > 0 || mean > 1.22 || p99 > 1.6 {
+				t.Error("expected no refusal, and at most 1.22 / 1.6 floors")
+			}
+		}
+		const saturatedGoodput = 4950 // without the slotPacer
+		t.Logf("%.0f writes a second are answered, and %d hot ones are refused", goodput, hot.refusalCount)
+		if goodput < 0.85*saturatedGoodput || hot.refusalCount == 0 {
+			t.Errorf("expected 85%% of %d, and some refusals", saturatedGoodput)
+		}
+	})
+}
