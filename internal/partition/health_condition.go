@@ -9,6 +9,8 @@ const (
 	upperEndTimeout = time.Second
 	// storeBacklogTimeout exceeds the backlogs of a bulk load, which end because every replica sheds writes.
 	storeBacklogTimeout = 2 * time.Second
+	// After maxSlowSyncCount slow syncs in a row, a write would be closed over and retried until its outcome is unknown.
+	maxSlowSyncCount = 3
 )
 
 // healthConditions has the last steps in which the interval had an upper end, and the store had no backlog.
@@ -16,6 +18,8 @@ type healthConditions struct {
 	upperEndTime, storeCapacityTime time.Duration
 	loggedCause                     string
 }
+
+func (p *Partition) hasSlowLog() bool { return p.replica.CountSlowSyncs() >= maxSlowSyncCount }
 
 // checkHealthConditions runs at each step, and reports whether the replica must not serve.
 func (p *Partition) checkHealthConditions() bool {
@@ -26,7 +30,12 @@ func (p *Partition) checkHealthConditions() bool {
 	if !p.getDryRunner().IsBacklogged() {
 		state.storeCapacityTime = now
 	}
+	if p.replica.CountSlowSyncs() > 0 {
+		p.admission.recordOverload()
+	}
 	switch {
+	case p.hasSlowLog():
+		cause = "its log's syncs outlast the silence timeout"
 	case now-state.upperEndTime >= upperEndTimeout:
 		cause = "it has no upper bound of the time; its wall clock may keep stepping"
 	case now-state.storeCapacityTime >= storeBacklogTimeout:

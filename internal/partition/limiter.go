@@ -60,7 +60,7 @@ type limiter struct {
 	slowStart   slowStart
 	// probeGrowth rises with each window in a row that has no delay, so a limit far below the capacity recovers quickly.
 	probeGrowth float64
-	// overloadEnd is the latest deadline of a request that was in flight while the processors were saturated.
+	// overloadEnd is the latest deadline of a request that was in flight while the processors or the disk were saturated.
 	overloadEnd time.Duration
 
 	windowStart time.Duration
@@ -128,6 +128,8 @@ func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchU
 // isSaturated reports whether a processor's delay exceeded its target in the last window.
 func (l *limiter) isSaturated() bool { return l.drainingPressure > 0 }
 
+func (l *limiter) recordOverload() { l.overloadEnd = l.lastStepEnd + router.RequestTimeout }
+
 func (l *limiter) isOverloaded() bool { return l.lastStepEnd < l.overloadEnd }
 
 // recordInputBacklog takes the results of fiber.GetQueueDelay, and returns the wait of client connections. A backlog
@@ -188,7 +190,7 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	}
 	lowestLimit := min(limit+additiveGrowth, minLimit)
 	if pressure > 1 {
-		l.overloadEnd = l.lastStepEnd + router.RequestTimeout
+		l.recordOverload()
 	}
 	isDraining := pressure < l.drainingPressure && max(stepDelay, secondHighest) <= targetStepDelay
 	if l.drainingPressure = max(l.drainingPressure, pressure) - minPressureDrop; pressure <= 1 {

@@ -118,6 +118,11 @@ func (p *Partition) startOperation(submitted *submission) {
 		p.shedOperation(submitted)
 		return
 	}
+	if isWrite && !submitted.isSlotMigrationStep && p.hasSlowLog() {
+		p.admission.releaseCost(submitted.cost)
+		submitted.done(p.getRefusal(replica.OutcomeReturned))
+		return
+	}
 	var dryRun command.DryRun
 	if submitted.needsDryRun() {
 		dryRun = p.getDryRunner().DryRunWrite(p.interval.Earliest, operation.Payload)

@@ -10,7 +10,9 @@ type flushPipeline struct {
 	isSyncing    bool
 	startedAt    Clock // of the last flush
 	syncedOffset LogOffset
-	rewrite      logRewrite
+	// slowSyncCount is the number of syncs in a row for which isSyncSlow held.
+	slowSyncCount int
+	rewrite       logRewrite
 	// isMetadataChanged means that the next record must have metadata.
 	isMetadataChanged bool
 	// ownPaxosMessages are from this replica to itself, and wait for the sync.
@@ -30,6 +32,19 @@ func (f *flushPipeline) finishSync(offset LogOffset) {
 		failInvariant("NotifySynced is called with offset %d while no flush is in flight", offset)
 	}
 	f.isSyncing, f.syncedOffset = false, offset
+}
+
+// isSyncSlow reports whether the last flush can have lasted for the silence timeout by the next step.
+func (r *Replica) isSyncSlow() bool {
+	return r.now.Monotonic-r.flush.startedAt.Monotonic >= r.limits.SilenceTimeout-r.limits.IdleInterval
+}
+
+// CountSlowSyncs returns how many syncs in a row, including one in flight, have made this replica silent for its peers.
+func (r *Replica) CountSlowSyncs() int {
+	if r.flush.isSyncing && r.isSyncSlow() {
+		return r.flush.slowSyncCount + 1
+	}
+	return r.flush.slowSyncCount
 }
 
 func (r *Replica) isFlushDue(now Clock) bool {
@@ -88,7 +103,11 @@ func (r *Replica) addFacts() {
 // NotifySynced reports that the last Output's record is durable at offset and its messages are sent.
 // For an Output without a record, offset is that of the previous one.
 func (r *Replica) NotifySynced(offset LogOffset) {
-	r.flush.finishSync(offset)
+	if r.flush.finishSync(offset); r.isSyncSlow() {
+		r.flush.slowSyncCount++
+	} else if len(r.flush.output.Record) > 0 {
+		r.flush.slowSyncCount = 0
+	}
 	r.deliverOwnPaxosMessages()
 }
 

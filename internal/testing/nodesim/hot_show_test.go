@@ -87,12 +87,16 @@ func (l *showLoad) summarizeReplies() (rate, mean, p99 float64) {
 	return float64(len(floors)) / (hotShowDuration - hotShowOnsetEnd).Seconds(), mean, floors[len(floors)*99/100]
 }
 
+// Three sites have no spare voter. Of seven, the busiest becomes a learner in about one run of fifty.
 func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		hot := &showLoad{name: "onsale", showCount: 1, connectionCount: 200, rate: 2000, start: time.Second} // No quiet show has its slot.
+		hot := &showLoad{name: "onsale", showCount: 1, connectionCount: 500, rate: 5000, start: time.Second} // No quiet show has its slot.
 		shared := &showLoad{name: "shared", showCount: 1000, connectionCount: 1, rate: 50}
 		pooled := &showLoad{name: "pooled", showCount: 1000, connectionCount: 50, rate: 50}
-		result := runScenario(t, Scenario{Seed: seed, Workload: newBookingLoad(t, hotShowDuration), InjectFaults: func(ctx context.Context, c *Cluster) error {
+		booking := keepFirstSites(newBookingLoad(t, hotShowDuration), 3)
+		const floor = 124 * time.Millisecond // the mean of ring7
+		booking.Topology.RoundTrips = [][]time.Duration{{0, floor, floor}, {floor, 0, floor}, {floor, floor, 0}}
+		result := runScenario(t, Scenario{Seed: seed, Workload: booking, InjectFaults: func(ctx context.Context, c *Cluster) error {
 			c.applyAt(0, func(m *Machine) { m.SetExecutionCost(180 * time.Microsecond) })
 			var group errgroup.Group
 			for _, load := range []*showLoad{hot, shared, pooled} {
@@ -105,14 +109,14 @@ func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
 		for _, quiet := range []*showLoad{shared, pooled} {
 			rate, mean, p99 := quiet.summarizeReplies()
 			t.Logf("%s: %d writes are refused, and the others take %.3f / %.3f floors", quiet.name, quiet.refusalCount, mean, p99)
-			if goodput += rate; rate == 0 || quiet.refusalCount > 0 || mean > 1.22 || p99 > 1.6 {
-				t.Error("expected no refusal, and at most 1.22 / 1.6 floors")
+			if goodput += rate; rate == 0 || quiet.refusalCount > 0 || mean > 1.2 || p99 > 1.5 {
+				t.Error("expected no refusal, and at most 1.2 / 1.5 floors")
 			}
 		}
-		const saturatedGoodput = 4950 // without the slotPacer
+		const saturatedGoodput = 4830 // without the slotPacer
 		t.Logf("%.0f writes a second are answered, and %d hot ones are refused", goodput, hot.refusalCount)
-		if goodput < 0.85*saturatedGoodput || hot.refusalCount == 0 {
-			t.Errorf("expected 85%% of %d, and some refusals", saturatedGoodput)
+		if goodput < 0.9*saturatedGoodput || hot.refusalCount == 0 {
+			t.Errorf("expected 90%% of %d, and some refusals", saturatedGoodput)
 		}
 	})
 }
