@@ -162,8 +162,8 @@ func TestTableMatchesRedis(t *testing.T) {
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")
 		prefix := fmt.Sprintf("*1 *10 %s :%d *%d%s :%d :%d :%d ", spec.Name, spec.Arity, len(spec.Flags), flags, spec.FirstKey, spec.LastKey, spec.KeyStep)
-		if spec.Name == "msetex" { // The table has a fixed first key instead of the flag.
-			reply = strings.Replace(reply, "*3 +write +denyoom +movablekeys :0 :0 :0 ", "*2 +write +denyoom :2 :2 :1 ", 1)
+		if spec.FindKeys != nil { // The table has a fixed first key instead of the flag.
+			prefix = fmt.Sprintf("*1 *10 %s :%d *%d%s +movablekeys ", spec.Name, spec.Arity, len(spec.Flags)+1, flags)
 		}
 		if !strings.HasPrefix(reply, prefix) {
 			t.Errorf("the table has %q, Redis has %.120q", prefix, reply)

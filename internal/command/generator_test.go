@@ -77,6 +77,10 @@ func (g *generator) expandTemplate(template string) (arguments [][]byte) {
 			arguments = append(arguments, g.expandTemplate(choices[g.IntN(len(choices))])...)
 			continue
 		}
+		if generate, isGenerated := memberGenerators[word]; isGenerated {
+			arguments = append(arguments, generate(g)...)
+			continue
+		}
 		switch word {
 		case "key":
 			word = g.pickKey()

@@ -32,7 +32,7 @@ func (x *executor) runListKeys(i *registry.Instruction, rows rowformat.RowScanne
 	visitRow := func(storageKey, encoded []byte) bool {
 		if x.hasLiveValue(encoded) {
 			examinedCount++
-			if key := rowformat.GetClientKey(storageKey); matchPattern(i.Words[0], key) {
+			if key := rowformat.GetClientKey(storageKey); registry.MatchPattern(i.Words[0], key) {
 				matches.WriteBulk(key)
 				matchCount++
 			}

@@ -131,7 +131,7 @@ func (x *executor) runScan(i *registry.Instruction) {
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.Operand))+len(encoded)/valueBytesPerScanCost
 		if valueType, isLive := x.decodeLiveType(encoded); isLive && (!i.HasOption(registry.OptionType) || valueType == i.Type) &&
-			(!i.HasOption(registry.OptionPattern) || matchPattern(i.Operand, key)) {
+			(!i.HasOption(registry.OptionPattern) || registry.MatchPattern(i.Operand, key)) {
 			page.WriteBulk(key)
 			keyCount++
 		}

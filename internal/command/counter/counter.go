@@ -19,7 +19,7 @@ var Family = registry.Family{
 		{Name: "increx", Class: registry.ClassWrite, Arity: -2, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseIncrEx},
 		{
 			Name: "incrbyfloat", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey,
-			Run: runFloatIncrement, Traits: registry.TraitStringKeys, CostBytes: floatCostBytes,
+			Run: runFloatIncrement, Traits: registry.TraitStringKeys, CostBytes: FloatCostBytes,
 		},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{

@@ -23,12 +23,11 @@ const (
 	maxFloatBytes = 5119
 	// A result is rounded to fractionDigitCount decimal places, that is, to a multiple of 1/fractionScale.
 	fractionDigitCount, fractionScale = 17, 1e17
-	// floatCostBytes allows a transaction about 1,000 increments.
-	floatCostBytes = 16 << 10
+	// FloatCostBytes allows a transaction about 1,000 increments.
+	FloatCostBytes = 16 << 10
 )
 
 var (
-	errNotFloat  = errors.New("ERR value is not a valid float")
 	errNotFinite = errors.New("ERR increment would produce NaN or Infinity")
 
 	underflowBound = new(big.Float).SetMantExp(big.NewFloat(1), minExponent)
@@ -36,37 +35,45 @@ var (
 
 // runFloatIncrement runs INCRBYFLOAT key increment.
 func runFloatIncrement(tx registry.Transaction, arguments [][]byte) error {
-	increment, isValid := parseLongDouble(arguments[2])
+	increment, isValid := ParseLongDouble(arguments[2])
 	if !isValid {
-		return registry.Refuse(errNotFloat)
+		return registry.Refuse(registry.ErrNotFloat)
 	}
 	key, current := tx.LoadKey(arguments[1]), newLongDouble()
 	if key.GetLength() > maxFloatBytes {
-		return errNotFloat
+		return registry.ErrNotFloat
 	}
 	if key.Exists() {
-		if current, isValid = parseLongDouble(key.LoadValue()); !isValid {
-			return errNotFloat
+		if current, isValid = ParseLongDouble(key.LoadValue()); !isValid {
+			return registry.ErrNotFloat
 		}
 	}
-	if current.IsInf() || increment.IsInf() {
-		return errNotFinite
+	text, err := AddLongDoubles(current, increment)
+	if err != nil {
+		return err
 	}
-	sum := current.Add(current, increment)
-	if sum.MantExp(nil) > maxExponent {
-		return errNotFinite
-	}
-	text := formatLongDouble(sum)
 	key.UpdateValue(text)
 	tx.GetReply().WriteBulk(text)
 	return nil
 }
 
+// AddLongDoubles returns the text of the sum of two results of ParseLongDouble.
+func AddLongDoubles(current, increment *big.Float) (text []byte, err error) {
+	if current.IsInf() || increment.IsInf() {
+		return nil, errNotFinite
+	}
+	sum := newLongDouble().Add(current, increment)
+	if sum.MantExp(nil) > maxExponent {
+		return nil, errNotFinite
+	}
+	return formatLongDouble(sum), nil
+}
+
 func newLongDouble() *big.Float { return new(big.Float).SetPrec(significandBits) }
 
-// parseLongDouble accepts the syntax of C's strtold, without spaces or NaN. An overflow or an underflow to 0 is invalid.
+// ParseLongDouble accepts the syntax of C's strtold, without spaces or NaN. An overflow or an underflow to 0 is invalid.
 // big.Float.Parse has another syntax, and does not always round correctly.
-func parseLongDouble(text []byte) (value *big.Float, isValid bool) {
+func ParseLongDouble(text []byte) (value *big.Float, isValid bool) {
 	if len(text) > maxFloatBytes {
 		return nil, false
 	}

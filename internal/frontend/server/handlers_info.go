@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -112,7 +112,7 @@ func matchParameter(patterns [][]byte, name string) (replyName string, isMatch b
 		if isKeyword(pattern, name) {
 			return string(pattern), true
 		}
-		if bytes.ContainsAny(pattern, "*?[") && command.MatchPattern(bytes.ToLower(pattern), []byte(name)) {
+		if bytes.ContainsAny(pattern, "*?[") && registry.MatchPattern(bytes.ToLower(pattern), []byte(name)) {
 			return name, true
 		}
 	}

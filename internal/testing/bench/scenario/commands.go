@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 // commandCases lists pipelines of commands, separated by ";". What precedes "=>" is not timed. The
 // upper-case words that start with $ are replaced by expandWord.
-var commandCases = []string{
+var commandCases = append(listCollectionCases(),
 	"SET $KEY $VALUE => GET $KEY", "SET $KEY $VALUE => STRLEN $KEY", "SET $KEY $VALUE => TYPE $KEY",
 	"MSET $PAIRS => MGET $READKEYS", "MSET $PAIRS => EXISTS $READKEYS", "MSET $PAIRS => STALEGET $READKEYS",
 	"MSET $PAIRS => STALEGET $SEATS",
@@ -45,7 +46,7 @@ var commandCases = []string{
 	"MULTI; SET $KEY $VALUE; DISCARD", "WATCH $KEYS; UNWATCH",
 	"PING $VALUE", "ECHO $VALUE", "SELECT 0", "HELLO", "CLIENT LIST", "COMMAND", "INFO", "CONFIG GET *", "CLUSTER SHARDS",
 	"READONLY", "READWRITE", "TIME", "ROLE", "WAIT 1 0", "MULTI; TIME; SET $KEY $VALUE; EXEC",
-}
+)
 
 // CommandOptions configures RunCommands.
 type CommandOptions struct {
@@ -82,7 +83,7 @@ func RunCommands(ctx context.Context, options CommandOptions) (*Report, error) {
 				_, setupErr := input.runPipeline(ctx, clients[0], setup)
 				duration, err := input.runPipeline(ctx, clients[0], timed)
 				if text := setup + timed; strings.Contains(text, "$") {
-					_, cleanupErr := input.runPipeline(ctx, clients[0], "DEL $KEYS; DEL $KEY")
+					_, cleanupErr := input.runPipeline(ctx, clients[0], "DEL $KEYS; DEL $KEY $OTHER")
 					err = errors.Join(err, cleanupErr)
 				}
 				if err = errors.Join(setupErr, err); ctx.Err() != nil {
@@ -141,8 +142,18 @@ func (i commandInput) expandWord(word string) []any {
 		return i.listKeys(command.MaxWriteKeys)
 	case "$READKEYS":
 		return i.listKeys(command.MaxReadKeys)
-	case "$SEATS":
-		return i.listKeys(5000)
+	case "$SEATS", "$MEMBERS":
+		return i.listKeys(largeMemberCount)
+	case "$FIELDS":
+		return i.listKeys(largeMemberCount, strings.Repeat("v", 32))
+	case "$SCORED":
+		pairs := i.listKeys(largeMemberCount, 0)
+		slices.Reverse(pairs)
+		return pairs
+	case "$MEMBER":
+		return []any{i.tag + strconv.Itoa(i.selectSize(2, largeMemberCount)-1)}
+	case "$BIT":
+		return []any{i.selectSize(255, 8*rowformat.MaxValueBytes-1)}
 	case "$PAIRS":
 		return i.listKeys(command.MaxWriteKeys, strings.Repeat("v", 32))
 	default:
