@@ -154,7 +154,8 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 }
 
 // Read evaluates payload at now without changing state. If ok is false, a key is past its deadline, or payload
-// is a write or needs the unknown now.Latest, and it must run as a proposal. A stale or partition read is always ok.
+// is a write or needs the unknown now.Latest, and it must run as a proposal. A partition read is always ok,
+// and so is a stale read unless now.IsEarliestUnconfirmed.
 func Read(state State, now order.Interval, payload []byte) (reply []byte, ok bool) {
 	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
@@ -172,6 +173,9 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 			x.runInstructions()
 		}
 		if x.undeclared != nil || x.hasSeenExpired && !x.program.isSingle(registry.OpcodeStaleGet) {
+			return nil, false
+		}
+		if now.IsEarliestUnconfirmed && (x.hasSeenExpired || x.program.needsLatest()) {
 			return nil, false
 		}
 	}

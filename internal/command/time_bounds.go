@@ -25,13 +25,18 @@ const (
 
 // The flags in the first byte of time bounds.
 const (
-	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end, or else the lower end, with its clock.
+	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end, if any, with its clock.
 	timeBoundsFlagUnconfirmed uint8 = 1 << iota
 	timeBoundsFlagUnixOffset
 	timeBoundsFlagPendingStep
-
-	knownTimeBoundsFlags = timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep
+	// timeBoundsFlagLowerEnd extends timeBoundsFlagUnconfirmed to the lower end.
+	timeBoundsFlagLowerEnd
 )
+
+func getKnownTimeBoundsFlags(payload []byte) uint8 {
+	return timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep |
+		codec.SelectFlag(codec.HasVersion(payload, timeBoundedPayloadVersion), timeBoundsFlagLowerEnd)
+}
 
 // maxLowerEndLead is the error up to which the wall clock of an acceptor is not compensated.
 const maxLowerEndLead = time.Second
@@ -100,21 +105,29 @@ func AddTimeBounds(now order.Interval, payload []byte) (timeBounded []byte, ok b
 // MarkTimeBoundsUnconfirmed subjects a result of AddTimeBounds to AreTimeBoundsOutdated.
 func MarkTimeBoundsUnconfirmed(timeBounded []byte) { timeBounded[0] |= timeBoundsFlagUnconfirmed }
 
+// MarkLowerEndUnconfirmed is MarkTimeBoundsUnconfirmed for both ends.
+func MarkLowerEndUnconfirmed(timeBounded []byte) {
+	timeBounded[0] |= timeBoundsFlagUnconfirmed | timeBoundsFlagLowerEnd
+}
+
 // AreTimeBoundsUnconfirmed reports whether MarkTimeBoundsUnconfirmed was applied to a payload that rule T13 covers.
 func AreTimeBoundsUnconfirmed(timeBounded []byte) bool {
 	return hasWitnessRule(timeBounded) && timeBounded[0]&timeBoundsFlagUnconfirmed != 0
 }
 
 // AreTimeBoundsOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9), or
-// only a lower end, which is over maxLowerEndLead after wallTime (rule S7).
+// an unconfirmed lower end that is over maxLowerEndLead after wallTime (rule S7).
 func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
 	if !AreTimeBoundsUnconfirmed(timeBounded) {
 		return false
 	}
 	var timeBounds interval
 	serializeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
+	if timeBounded[0]&timeBoundsFlagLowerEnd != 0 && timeBounds.earliest > order.ConvertTimestamp(wallTime.Add(maxLowerEndLead)) {
+		return true
+	}
 	if timeBounds.latest == 0 {
-		return timeBounds.earliest > order.ConvertTimestamp(wallTime.Add(maxLowerEndLead))
+		return false
 	}
 	return timeBounds.latest < order.ConvertTimestamp(wallTime)
 }

@@ -9,7 +9,7 @@ import (
 
 // validateProgram returns an error for a flag, an option, an enumerated value or a combination that this binary does not implement.
 func (p *program) validateProgram(payload []byte) error {
-	if flags := payload[0] & 0xf &^ knownTimeBoundsFlags; p.isTimeBounded && flags != 0 {
+	if flags := payload[0] & 0xf &^ getKnownTimeBoundsFlags(payload); p.isTimeBounded && flags != 0 {
 		return fmt.Errorf("time bounds have the unknown flags %#x", flags)
 	}
 	if p.step != nil && (p.step.Result > SlotPurged || !p.isSingle(registry.OpcodeWriteRows)) {

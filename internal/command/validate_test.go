@@ -29,7 +29,7 @@ func TestUnknownPayloadContentIsAnError(t *testing.T) {
 		"\x20\x7e":                           "unknown opcode 63",
 		"\x20\x15\x80\x80\x80\x40\x01k\x01v": "unknown options 0x8000000",
 		"\x20\x1d\x10\x01k\x01v":             "unknown options 0x10", // APPEND with the option of SET NX
-		"\x88\x00\x00\x00\x00\x20\x02\x01k":  "unknown flags 0x8",
+		"\x78\x00\x00\x00\x00\x20\x02\x01k":  "unknown flags 0x8",
 		"\x20\x37\x01\x00\x7e":               "unknown mode 63",
 		"\x21\x01\x36\x00":                   "inside a transaction",
 		"\x20\x3e\x02\x06future\x01k":        `unknown command ["future"]`,

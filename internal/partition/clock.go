@@ -18,6 +18,8 @@ type Monitor interface {
 	ReadInterval() order.Interval
 	ReadUptime() time.Duration
 	RequestSamples()
+	RecheckLowerEnd()
+	WaitForLowerEnd(ctx context.Context) (order.Timestamp, error)
 	BoundTime(instant order.Uptime) order.Timestamp
 	ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp
 	GetRoundTrips() (matrix, jitter [][]time.Duration, measured knowledge.SiteSet)
@@ -47,8 +49,11 @@ func (m timedMachine) AddTimeBounds(payload []byte, requestAge time.Duration, is
 		m.requestSamples()
 		return nil, false
 	}
-	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && (!isConfirmed || m.now.Latest == 0) {
+	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && !isConfirmed {
 		command.MarkTimeBoundsUnconfirmed(timeBounded)
+	}
+	if ok && (m.now.IsEarliestUnconfirmed || m.now.Latest == 0) {
+		command.MarkLowerEndUnconfirmed(timeBounded)
 	}
 	return timeBounded, ok
 }
@@ -63,6 +68,14 @@ func (m timedMachine) NeedsTimeBoundsWitnesses(timeBounded []byte) bool {
 	return command.AreTimeBoundsUnconfirmed(timeBounded)
 }
 
+// recheckLowerEnd runs on the loop when an epoch names a new boot (rule S8). A running batch has nothing of that epoch.
+func (p *Partition) recheckLowerEnd() {
+	p.options.Monitor.RecheckLowerEnd()
+	if p.interval.IsEarliestUnconfirmed = true; !p.executor.isBusy {
+		p.overlap.machineInterval.IsEarliestUnconfirmed = true
+	}
+}
+
 // collectSettlements waits a round trip if it finds a provisional deadline, since only later samples bound its start (rule T9).
 func (p *Partition) collectSettlements(ctx context.Context) []command.Operation {
 	confirmBounds := sync.OnceValue(func() func(order.Uptime) order.Timestamp { return p.options.Monitor.ConfirmBounds(ctx) })
@@ -73,6 +86,9 @@ func (p *Partition) collectSettlements(ctx context.Context) []command.Operation 
 // use the same end, or a TTL would exceed the duration that was set.
 func (p *Partition) readInterval() order.Interval {
 	interval := p.options.Monitor.ReadInterval()
+	if interval.IsEarliestUnconfirmed {
+		p.options.Monitor.RequestSamples()
+	}
 	var lead time.Duration // In an open interval the right clocks can be at the upper end.
 	if interval.IsClosed() {
 		lead = interval.Latest.Sub(interval.Earliest) / 2

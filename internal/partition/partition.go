@@ -148,6 +148,8 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		Acknowledgements:  options.ProofFile,
 		ObserveUndeclared: p.retriedRefunds.AddPayload,
 		ObserveConcurrent: p.concurrentRefunds.AddPayload,
+		ObserveNewBoot:    p.recheckLowerEnd,
+		ShouldDelayScans:  func() bool { return p.overlap.machineInterval.IsEarliestUnconfirmed },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)

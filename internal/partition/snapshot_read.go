@@ -60,6 +60,11 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Re
 	if movedReply != nil {
 		return *movedReply
 	}
+	earliest, err := p.options.Monitor.WaitForLowerEnd(ctx)
+	if err != nil {
+		return p.getRefusal(replica.OutcomeNoQuorum)
+	}
+	now.Earliest = min(now.Earliest, earliest)
 	reply := command.ReadSnapshot(cancelableSnapshot{snapshot, ctx}, now, read.operation.Payload)
 	if ctx.Err() != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)

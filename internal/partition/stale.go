@@ -48,7 +48,8 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 }
 
 // startStaleRead returns false for a slot that has left or is arriving, during a restore, and at a replica that serves but
-// is too stale, as shortly after a restart. The read must then run as a linearizable one.
+// is too stale, as shortly after a restart, or for a key that only an unconfirmed lower end expires.
+// The read must then run as a linearizable one.
 func (p *Partition) startStaleRead(submitted *submission) bool {
 	operation := &submitted.operation
 	// Only the stable position has a state of several keys on which all replicas agree.
@@ -65,9 +66,13 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 	switch {
 	case isTooStale:
 		submitted.done(p.getRefusal(replica.OutcomeNoQuorum))
-	case !p.isLargeRead(operation) || !p.startBackgroundRead(*operation, through, sampleWeight, submitted.done):
+	case p.interval.IsEarliestUnconfirmed || !p.isLargeRead(operation) || !p.startBackgroundRead(*operation, through, sampleWeight, submitted.done):
+		reply := p.options.Machine.ReadThrough(through, p.interval, operation.Payload)
+		if reply == nil {
+			return false
+		}
 		p.sampleKeys(operation, sampleWeight)
-		submitted.done(router.NewExecutedReply(p.options.Machine.ReadThrough(through, p.interval, operation.Payload)))
+		submitted.done(router.NewExecutedReply(reply))
 	}
 	return true
 }

@@ -68,7 +68,7 @@ func runReplicas(t *testing.T, replicas []*Partition) []*Partition {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for _, p := range replicas {
-		for _, run := range []func(context.Context){p.Run, p.options.Monitor.(*freezableMonitor).Run} {
+		for _, run := range []func(context.Context){p.Run, p.options.Monitor.(interface{ Run(ctx context.Context) }).Run} {
 			running.Go(func() { run(t.Context()) })
 		}
 	}

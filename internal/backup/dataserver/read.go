@@ -159,6 +159,9 @@ func (s *Server) sendRows(ctx context.Context, read replicaRowRead, output io.Re
 }
 
 func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
+	if _, err = s.Monitor.WaitForLowerEnd(ctx); err != nil {
+		return err
+	}
 	now, measureAge, unixOffset := s.Monitor.ReadInterval(), s.Monitor.SnapshotAges(), s.Monitor.GetMaxUnixOffset()
 	header := rowstream.Header{SlotRange: read.SlotRange}
 	if now.Earliest != 0 {

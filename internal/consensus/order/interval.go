@@ -23,6 +23,8 @@ type Interval struct {
 	UnixOffset time.Duration
 	// HasPendingStep means that most wall clocks contradict UnixOffset, so that the Unix time is unknown.
 	HasPendingStep bool
+	// IsEarliestUnconfirmed means that a rebooted majority may have dated rows by an earlier time than Earliest (rule S8).
+	IsEarliestUnconfirmed bool
 }
 
 // Uptime names an instant by the monotonic clock of a process.

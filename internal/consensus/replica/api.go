@@ -138,6 +138,10 @@ type Options struct {
 	ObserveUndeclared func(payload []byte)
 	// ObserveConcurrent is the same for other writes that may precede a retry: voided ones (rule 8), and those queued on its keys.
 	ObserveConcurrent func(payload []byte)
+	// ObserveNewBoot is called before the state includes anything of an epoch that may name a new boot (rule S8). It may be nil.
+	ObserveNewBoot func()
+	// ShouldDelayScans reports whether reads without keys must wait. It may be nil.
+	ShouldDelayScans func() bool
 	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
 	ReadMonotonic func() time.Duration
 	// StartBatch may be nil. If it returns true, the driver calls RunBatch on any thread, and then NotifyExecuted. Until then it

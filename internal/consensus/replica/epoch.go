@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -135,6 +136,9 @@ func (r *Replica) addConfiguration(configuration *Configuration) {
 }
 
 func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
+	if latest := r.epochs.getLatest(); latest == nil || !slices.Equal(latest.configuration.Members, configuration.Members) {
+		r.reportNewBoot()
+	}
 	e := newEpoch(configuration)
 	e.learnedAt = r.now.Monotonic
 	r.epochs.appendEpoch(e)

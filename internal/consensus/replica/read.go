@@ -356,6 +356,9 @@ func (r *Replica) tryRead(w waitingRead) bool {
 		return r.refuseRead(q, status)
 	}
 	if len(q.Keys) == 0 {
+		if r.shouldDelayScans != nil && r.shouldDelayScans() {
+			return false
+		}
 		if !r.hasTimeToScan() {
 			r.reads.isLoading = true
 			return false

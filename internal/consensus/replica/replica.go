@@ -27,6 +27,8 @@ type Replica struct {
 
 	observeUndeclared func([]byte)
 	observeConcurrent func([]byte)
+	observeNewBoot    func()
+	shouldDelayScans  func() bool
 
 	now Clock
 
@@ -92,6 +94,8 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		findUndeclaredKeys: options.FindUndeclaredKeys,
 		observeUndeclared:  options.ObserveUndeclared,
 		observeConcurrent:  options.ObserveConcurrent,
+		observeNewBoot:     options.ObserveNewBoot,
+		shouldDelayScans:   options.ShouldDelayScans,
 		format:             format{siteCount: options.SiteCount},
 		now:                now,
 		identity:           identity{member: member},

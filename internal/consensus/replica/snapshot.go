@@ -86,6 +86,7 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 	r.reads.restartWaitingReads()
 	r.cadence.isUrgent = true
 	r.counters.Snapshots++
+	r.reportNewBoot()
 	return nil
 }
 

@@ -152,3 +152,9 @@ func (r *Replica) scheduleTimeBoundsWitness(s *stream, voted sequence) {
 		r.cadence.scheduleMessages(r.site)
 	}
 }
+
+func (r *Replica) reportNewBoot() {
+	if r.observeNewBoot != nil {
+		r.observeNewBoot()
+	}
+}

@@ -29,6 +29,7 @@ type estimator struct {
 	interval  intervalClock
 	slew      slewLimiter
 	stepState
+	lowerEndCheck lowerEndCheck
 	// isMember is set once the node has an agreed membership. Until then no row is dated by its cluster time.
 	isMember bool
 	// areSystemClocksAgreed is the last result of updatePendingStep.
@@ -160,6 +161,7 @@ func (e *estimator) discardSamples(now reading) {
 func (e *estimator) updateInterval(now reading) {
 	otherSites := e.collectSamples(now)
 	e.interval.updateInterval(now, e.compensation, otherSites)
+	e.lowerEndCheck.updateLimit(&e.interval, otherSites)
 	e.areSystemClocksAgreed = e.updatePendingStep(now, otherSites)
 	e.lowerContinuedClock(otherSites)
 }
@@ -176,6 +178,7 @@ func (e *estimator) collectSamples(now reading) []wallHistory {
 
 func (e *estimator) readInterval(now reading) order.Interval {
 	interval := e.interval.readInterval(now)
+	e.lowerEndCheck.applyLimit(&interval, now.monotonic, now.monotonic-e.interval.updateTime.monotonic)
 	interval.LegacyDelay, interval.UnixOffset, interval.HasPendingStep = e.legacyDelay, e.acceptance.UnixOffset, e.pendingStep != 0
 	if interval.Latest.Sub(interval.Earliest) > e.interval.getClosedWidth() {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
