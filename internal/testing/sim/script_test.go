@@ -15,6 +15,9 @@ func runWithScripts(t *testing.T, seed uint64) {
 	options := drawOptions(random, 3)
 	options.Seed, options.PausesSteps, options.HasLongRows = seed, seed%2 == 0, seed%4 == 0
 	options.KeyCount = drawElement(random, 4, 8, 8, manyKeyCount)
+	if hasLocalReads(seed) {
+		options.MaxClockError = drawMilliseconds(random, 1, 10, 40)
+	}
 	s := &scenario{Cluster: NewCluster(options), scriptRate: drawElement(random, 0.02, 0.2, 0.5)}
 	if err := s.runPhases(); err != nil {
 		t.Fatalf("seed %d: %v", seed, err)
@@ -25,5 +28,12 @@ func TestRandomFaultsWithScripts(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for seed := range *scriptSeedCount {
 		runWithScripts(t, seed)
+	}
+}
+
+func TestRandomFaultsWithScriptsAndLocalReads(t *testing.T) {
+	testutil.SkipIfShort(t)
+	for offset := range *scriptSeedCount {
+		runWithScripts(t, firstLocalReadSeed+offset)
 	}
 }
