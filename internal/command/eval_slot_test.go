@@ -11,7 +11,9 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -51,6 +53,30 @@ func TestEvalLimitsItsReruns(t *testing.T) {
 		reply := d.runLine("EVAL redis.call('EXISTS','{e}'..redis.call('GET','{e}'))return(redis.call('GET','{e}')) 1 {e}")
 		if !strings.HasPrefix(reply, expected) {
 			t.Errorf("%d holds: reply %q, expected %q", holdCount, reply, expected)
+		}
+	}
+}
+
+func TestEvalOnUndeclaredCollectionsMatchesRedis(t *testing.T) {
+	testutil.SkipIfShort(t)
+	redis := startRedis(t)
+	for _, protocol := range []resp.Protocol{resp.RESP2, resp.RESP3} {
+		prefix := commandtest.SplitArguments(fmt.Sprintf("EVAL redis.setresp(%d)return(redis.pcall(unpack(ARGV))) 1 {t}0", protocol))
+		redis.runLine(fmt.Sprintf("HELLO %d", protocol))
+		for _, templates := range templatesByFamily {
+			redis.runLine("FLUSHALL")
+			both, random := protocolComparison{redis, newDatabase(t), protocol}, newGenerator(uint64(protocol), 4)
+			for range 500 {
+				called := random.generateCommand(templates)
+				if registry.FindKeyword(called[0], randomCommands) >= 0 {
+					continue
+				}
+				arguments := slices.Concat(prefix, called)
+				if reply := both.database.runCommand(arguments); !strings.Contains(reply, "not in the hash slot") { // An option has become a key.
+					both.requireEqual(called, reply, redis.runCommand(arguments))
+				}
+			}
+			requireEqualReplay(t, both.database)
 		}
 	}
 }

@@ -37,7 +37,10 @@ would see neither the hold nor its refund. It therefore runs again locally, with
 ## Tests
 
 5,000 simulated seeds with scripts passed at the first try, which proved less than it seemed: five of nine mutants survived the first 60 seeds.
-Fewer keys caught one more. The other four, for reads and early votes, needed directed tests.
+Fewer keys caught one more. The other four, for reads and early votes, needed directed tests. The denser workload then passed 5,000 seeds, and 2,000 more with local reads.
+
+asynq runs unmodified. BullMQ 6.9 fails at its first stream command. A copy whose scripts skipped `XADD` and `XTRIM` completed a plain, a delayed and a prioritized job.
+rq 2.4 fails at its first transaction, which spans slots.
 
 ## Measurement
 
