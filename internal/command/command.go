@@ -49,8 +49,6 @@ type Operation struct {
 	Kind Kind
 	// ReturnsValues means that the reply may contain stored values. It is not coded.
 	ReturnsValues bool
-	// CopiesValues is set for a write that copies a whole stored value at each execution. It is not coded.
-	CopiesValues bool
 	// HasScript means that the operation may access any key of Slot.
 	HasScript bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
@@ -58,13 +56,12 @@ type Operation struct {
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.
 	repeatedKeyCount uint16
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
-	Slot uint16
+	Slot      uint16
+	CostClass CostClass
 	// Keys are distinct and ascending, and include tokens and watched and checked keys.
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
 	Payload []byte
-	// scriptCost is the estimated part of GetCost for the steps of scripts. It is not coded.
-	scriptCost uint16
 	// Partition and Claims are set by the router. Claims has the slots that the operation accesses, at the
 	// versions at which Partition owns them. It is empty in a step of a slot migration.
 	Partition slotmap.PartitionID
@@ -83,6 +80,9 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
 	codec.Bool(c, &operation.HasScript)
+	if codec.Unsigned(c, &operation.CostClass); operation.CostClass >= CostClassCount {
+		c.Fail("operation has cost class %d, expected less than %d", operation.CostClass, CostClassCount)
+	}
 	codec.Unsigned(c, &operation.Partition)
 	slotmap.SerializeTable(c, &operation.Claims)
 	// codec.Slice would move the Coder to the heap, once for each operation.

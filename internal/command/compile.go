@@ -90,7 +90,6 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 		return Operation{}, errReadKeyCount
 	}
 	compiled := program{instructions: []registry.Instruction{parsed}}
-	compiled.chargeScript(&parsed)
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
 	}
@@ -102,10 +101,14 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	if !isSingleSlot && !hasTrait(&parsed, registry.TraitSpansSlots) {
 		return Operation{}, registry.ErrCrossSlot
 	}
+	var costClass CostClass
+	if parsed.Invocation != nil { // The size of its reply limits any other read.
+		costClass = computeCostClass(&parsed)
+	}
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
 		ReturnsValues: returnsValues(&parsed), repeatedKeyCount: uint16(len(parsed.Words) - len(keys)),
-		HasScript: isScriptCommand(spec), isSingleSlot: isSingleSlot, scriptCost: compiled.scriptCost,
+		HasScript: isScriptCommand(spec), isSingleSlot: isSingleSlot, CostClass: costClass,
 	}, nil
 }
 
@@ -134,7 +137,6 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
 	}
 	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
-	compiled.chargeScript(&parsed)
 	if len(parsed.Words) > 0 {
 		firstKey = parsed.Words[0]
 	} else if !hasToken {

@@ -157,7 +157,6 @@ func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Op
 	} else if err != nil {
 		parsed = registry.NewLiteral(registry.EncodeError(err))
 	}
-	p.chargeScript(&parsed)
 	p.addInstruction(&parsed)
 	return nil
 }

@@ -1,6 +1,8 @@
 package command
 
 import (
+	"hash/crc32"
+
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -12,12 +14,34 @@ const BytesPerCostUnit = 1024
 // partitionReadCost is that of a page of SCAN, which examines up to maxScanCount rows.
 const partitionReadCost = maxScanCount / 8
 
-// GetCost returns the work of the operation in units of a small command.
+// CostClass groups the operations whose cost depends on stored data or on a script, by a hash of their command or script.
+// It is 0 for those whose cost is their GetCost.
+type CostClass uint16
+
+// CostClassCount bounds a CostClass. Scripts have the upper half, and a transaction has the highest class of its commands.
+const CostClassCount = 2048
+
+func computeCostClass(i *registry.Instruction) CostClass {
+	const firstScriptClass, firstInvocationClass = CostClassCount / 2, uint32(registry.OpcodeCount) + 1
+	switch {
+	case i.Invocation != nil && isScriptCommand(i.Invocation.Spec):
+		return CostClass(firstScriptClass + crc32.ChecksumIEEE(i.Invocation.Arguments[1])%firstScriptClass)
+	case i.Invocation != nil:
+		return CostClass(firstInvocationClass + uint32(order.HashKey([]byte(i.Invocation.Spec.Name)))%(firstScriptClass-firstInvocationClass))
+	case i.Opcode == registry.OpcodeOnExpire: // It nearly always follows the SET of its key.
+		return 0
+	case i.Opcode == registry.OpcodeResolve, hasTrait(i, registry.TraitRewritesValue), returnsValues(i):
+		return 1 + CostClass(i.Opcode)
+	}
+	return 0
+}
+
+// GetCost returns the work that the size of the operation causes, in units of a small command.
 func (o *Operation) GetCost() int {
 	if o.Kind == KindPartitionRead {
 		return partitionReadCost * (1 + len(o.Payload)/BytesPerCostUnit)
 	}
-	return max(len(o.Keys), 1) + len(o.Payload)/BytesPerCostUnit + int(o.scriptCost)
+	return max(len(o.Keys), 1) + len(o.Payload)/BytesPerCostUnit
 }
 
 // EstimateReplyBytes returns the length of the long values in the reply to the operation.
@@ -34,7 +58,7 @@ func (o *Operation) EstimateReplyBytes(lengths *rowformat.LengthTable) (byteCoun
 }
 
 // ChargedKeys holds the keys for whose stored value an operation in flight has paid. Checkpoints coalesce the writes
-// of a key, and its record stays cached, so further operations on it are free, unless they have CopiesValues. The zero value is empty.
+// of a key, and its record stays cached, so further operations on it are free. The zero value is empty.
 type ChargedKeys map[order.KeyHash]bool
 
 // ChargeKey adds key, and reports whether it was absent.
@@ -53,26 +77,5 @@ func (c *ChargedKeys) ChargeKey(key order.KeyHash) bool {
 func (c *ChargedKeys) ReleaseKeys(keys []order.KeyHash) {
 	for _, key := range keys {
 		delete(*c, key)
-	}
-}
-
-// VisitWrittenValues visits each value or suffix of at least minLength bytes that a client's write may store. It decodes the payload.
-func (o *Operation) VisitWrittenValues(minLength int, visit func(key order.KeyHash, length int)) {
-	var decoded program
-	if decoded.decodePayload(o.Payload) != nil {
-		return
-	}
-	for _, i := range decoded.instructions {
-		if length := estimateStoredLength(&i); length >= max(minLength, 1) {
-			visit(order.HashKey(i.Words[0]), length)
-		}
-		if !hasTrait(&i, registry.TraitStoresPairs) {
-			continue
-		}
-		for index := 0; index < len(i.Words); index += 2 {
-			if length := len(i.Words[index+1]); length >= minLength {
-				visit(order.HashKey(i.Words[index]), length)
-			}
-		}
 	}
 }

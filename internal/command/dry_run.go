@@ -6,10 +6,6 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// assumedTokenValueBytes is the least that DryRun counts for a value in the reply that a token stores. Every replica
-// keeps that reply, and the value may be on disk or may grow before the write executes.
-const assumedTokenValueBytes = rowformat.MaxValueBytes / 8
-
 // DryRun describes what a write would touch beyond its payload if it executed soon. It is only a hint.
 type DryRun struct {
 	// UndeclaredKeys are the counters that it may refund, other than the Keys of its Operation. Execute reports any that are missing.
@@ -37,11 +33,7 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 		}
 	}
 	x.program.visitReturnedKeys(func(key []byte) {
-		length := x.fetchEntry(key).GetLength()
-		if x.program.tokenKey != nil {
-			length = max(length, assumedTokenValueBytes)
-		}
-		dryRun.ReplyBytes = min(dryRun.ReplyBytes+length, registry.MaxReplyBytes)
+		dryRun.ReplyBytes = min(dryRun.ReplyBytes+x.fetchEntry(key).GetLength(), registry.MaxReplyBytes)
 	})
 	return dryRun
 }

@@ -20,9 +20,6 @@ type cachedScript struct {
 	compiled *script.Script
 	// needsSlot is set once a run has accessed a key outside KEYS.
 	needsSlot atomic.Bool
-	// cost is set by recordSteps, and valid if hasCost.
-	cost    atomic.Int32
-	hasCost atomic.Bool
 }
 
 // ScriptCache holds compiled scripts, and evicts them in insertion order. It is safe for concurrent use.

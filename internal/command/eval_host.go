@@ -72,9 +72,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	if cached.compiled.HasShebang && cached.compiled.Flags&script.FlagNoWrites == 0 && hasTrait(x.caller, registry.TraitReadOnly) {
 		return errScriptWriteFlag
 	}
-	earlierSteps := x.scripts.usage.Steps
 	reply, err := x.runScript(cached, keys, scriptArguments)
-	cached.recordSteps(x.scripts.usage.Steps - earlierSteps)
 	switch {
 	case err == nil:
 		x.reply.BulkBytes += len(reply)

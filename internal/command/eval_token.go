@@ -33,33 +33,26 @@ func (emptyState) Get([]byte) ([]byte, bool) { return nil, false }
 // tokenProbe is the script.Host of probeScript.
 type tokenProbe struct {
 	*scriptHost
-	token     registry.Token
-	hasToken  bool
-	stepCount int
+	token    registry.Token
+	hasToken bool
 }
 
-// findScriptToken returns the token that the script of a valid EVAL names if all keys are absent.
+// findScriptToken returns the token that the script of a valid EVAL names if all keys are absent. It runs the script up
+// to its TOKEN call or its first write. Execution reports any error.
 func findScriptToken(arguments [][]byte, scripts *ScriptCache) (token registry.Token, hasToken bool) {
 	cached, err := scripts.loadEntry(arguments[1])
 	if err != nil {
 		return token, false
 	}
-	probe, _ := probeScript(cached.compiled, arguments) // Execution reports any error.
-	return probe.token, probe.hasToken
-}
-
-// probeScript runs the script of a valid EVAL on absent keys, up to its TOKEN call or its first write.
-func probeScript(compiled *script.Script, arguments [][]byte) (*tokenProbe, error) {
 	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost)}
 	defer scriptHostPool.Put(probe.scriptHost)
 	probe.isReadOnly = false
 	keys, scriptArguments, _ := splitCallKeys(arguments)
-	_, err := probe.runner.RunScript(nil, compiled, &script.Invocation{
+	_, _ = probe.runner.RunScript(nil, cached.compiled, &script.Invocation{
 		Keys: keys, Arguments: scriptArguments, Host: &probe,
 		Limits: script.Limits{Steps: maxProbeSteps, MemoryBytes: maxScriptMemoryBytes, CallDepth: maxScriptCallDepth},
 	})
-	probe.stepCount = probe.runner.GetUsage().Steps
-	return &probe, err
+	return probe.token, probe.hasToken
 }
 
 // CallCommand implements script.Host.

@@ -51,8 +51,6 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
-	// scriptCost is set by chargeScript.
-	scriptCost uint16
 
 	hasTable bool
 	table    keyTable
@@ -71,7 +69,7 @@ type encodedInstructions struct {
 	encoded       []byte
 	count         int
 	returnsValues bool
-	copiesValues  bool
+	costClass     CostClass
 	hasScript     bool
 	// counters has the hash of each counter for which hasUnlistedCounter holds.
 	counters []order.KeyHash
@@ -85,7 +83,7 @@ func (p *program) addInstruction(i *registry.Instruction) {
 	encoder := codec.NewEncoder(p.added.encoded)
 	p.serializeInstruction(encoder, i)
 	p.added.encoded, p.added.count = encoder.GetBytes(), p.added.count+1
-	p.added.returnsValues, p.added.copiesValues = p.added.returnsValues || returnsValues(i), p.added.copiesValues || copiesValue(i)
+	p.added.returnsValues, p.added.costClass = p.added.returnsValues || returnsValues(i), max(p.added.costClass, computeCostClass(i))
 	p.added.hasScript = p.added.hasScript || hasTrait(i, registry.TraitScript)
 	if hasUnlistedCounter(i) {
 		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
@@ -328,12 +326,14 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	for counter := range p.iterateUnlistedCounters() {
 		keys = append(keys, order.HashKey(counter))
 	}
-	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload(), scriptCost: p.scriptCost}
+	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload(), CostClass: p.added.costClass}
+	if len(p.instructions) > 0 {
+		operation.CostClass = computeCostClass(&p.instructions[0])
+	}
 	operation.HasScript = p.added.hasScript || len(p.instructions) > 0 && hasTrait(&p.instructions[0], registry.TraitScript)
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
-		operation.CopiesValues = p.added.copiesValues || len(p.instructions) > 0 && copiesValue(&p.instructions[0])
 	}
 	return operation
 }

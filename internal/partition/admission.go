@@ -30,6 +30,7 @@ type admission struct {
 	// rewrittenKeys and dryRunCost hold the results of chargeDryRun for the writes in flight.
 	rewrittenKeys command.ChargedKeys
 	dryRunCost    int
+	measuredCosts measuredCosts
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.
@@ -58,7 +59,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	for index := range arrived {
 		next := &arrived[index]
-		next.arrivalTime, next.cost = now, next.operation.GetCost()
+		next.arrivalTime, next.cost = now, next.operation.GetCost()+a.measuredCosts.getCost(&next.operation)
 		switch {
 		case a.getAvailableCost() > 0 && !a.queue.hasSession(next.session) && a.pacer.canStart(now, next.operation.Slot):
 			chargeAndStart(next)

@@ -19,7 +19,7 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		"GETDEL big":           repeatCount * valueCost,
 		"SETRANGE big 0 x":     repeatCount * valueCost,
 		"GETEX big EX 1000":    (repeatCount + 1) * valueCost,
-		"ONCE t GETDEL absent": repeatCount * valueCost / 8,
+		"ONCE t GETDEL absent": 0,
 	} {
 		driver := newUnstartedPartition(t)
 		write := compileOperation(t, "SET", "big", strings.Repeat("v", rowformat.MaxValueBytes))

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // submission is a client's operation on its way to the loop.
@@ -137,7 +138,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	if operation.Kind == command.KindPartitionRead {
 		started.done = p.interceptLongScan(*submitted)
 	}
-	started.localCost = submitted.getLocalCost()
+	started.localCost, started.costClass = submitted.getLocalCost(), operation.CostClass
 	p.admission.localCost += started.localCost
 	p.recordStart(operation)
 	p.replica.Submit(p.now, replica.Request{
@@ -150,6 +151,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		Done:     started.finish,
 
 		MayBecomeSlotWide: operation.HasScript,
+		IsMeasured:        operation.CostClass != 0,
 		IsReturnable:      true,
 		IsAbandoned:       operation.IsAbandoned,
 	})
@@ -163,6 +165,7 @@ type startedOperation struct {
 	localCost   int
 	charge      dryRunCharge
 	isWrite     bool
+	costClass   command.CostClass
 	// finish is bound once, and reused with the startedOperation.
 	finish func(replica.Result)
 }
@@ -191,7 +194,13 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 	} else {
 		p.admission.finishRequest(started.cost)
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
-		started.done(router.NewExecutedReply(result.Reply))
+		reply := router.NewExecutedReply(result.Reply)
+		if started.costClass != 0 {
+			// The store rewrites values, and the links carry the reply, after the execution.
+			byteCost := max(started.charge.cost, max(result.Usage.WrittenBytes, len(result.Reply))/rowformat.LongValueBytes)
+			reply.Cost = uint16(min(p.admission.measuredCosts.recordExecution(started.costClass, result.Usage.Duration)+byteCost, router.MaxCreditCost))
+		}
+		started.done(reply)
 	}
 	started.done, started.charge, p.freeOperations = nil, dryRunCharge{}, append(p.freeOperations, started)
 }

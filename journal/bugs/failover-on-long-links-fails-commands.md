@@ -20,3 +20,6 @@ On real processes, the crashed site's round trips were a tenth shorter, so that 
 **Open.** No fix was tried. A longer timeout would break the reply within 4 s, and a shorter recovery is a change of the protocol.
 
 **Tests.** `sim.TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere` and `TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere` are expected to fail.
+
+**A request timeout from the measured round** was considered and not built. The other timeouts already derive from the round. This one would have to exceed the documented 4 s exactly where it helps,
+and clients choose their own timeouts, and the moment at which they read after a lost reply, from that figure.

@@ -43,13 +43,13 @@ var Family = registry.Family{
 		registry.OpcodeStaleGet:  getManyDefinition,
 		registry.OpcodeLength:    {WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitStringKeys, RunKey: runLength},
 		registry.OpcodeGetDelete: {WordCount: 1, Traits: registry.TraitReturnsValues | registry.TraitStringKeys, RunKey: runGetDelete},
-		registry.OpcodeAppend:    {WordCount: 2, Traits: registry.TraitStoresPairs | registry.TraitRewritesValue | registry.TraitStringKeys, RunKey: runAppend},
+		registry.OpcodeAppend:    {WordCount: 2, Traits: registry.TraitRewritesValue | registry.TraitStringKeys, RunKey: runAppend},
 		registry.OpcodeSet: {
-			WordCount: 2, Traits: registry.TraitStoresPairs, RunKey: runSet,
+			WordCount: 2, RunKey: runSet,
 			Options: registry.ConditionOptions | registry.ExpiryOptions | registry.OptionKeepDeadline | registry.OptionReturnOld,
 		},
 		registry.OpcodeSetMany: {
-			WordCount: 2, Traits: registry.TraitKeys | registry.TraitVariadic | registry.TraitStoresPairs, Run: runSetMany,
+			WordCount: 2, Traits: registry.TraitKeys | registry.TraitVariadic, Run: runSetMany,
 			Options: registry.OptionIfAbsent | registry.OptionIfPresent | registry.ExpiryOptions | registry.OptionKeepDeadline | registry.OptionIntegerReply,
 		},
 		registry.OpcodeGetExpire: {

@@ -64,8 +64,6 @@ const (
 	TraitKeys
 	// TraitVariadic allows any multiple of WordCount words.
 	TraitVariadic
-	// TraitStoresPairs means that the words alternate keys and bytes that are stored at them.
-	TraitStoresPairs
 	// TraitRefundsAtOnce means that a past deadline applies the refunds of the only key.
 	TraitRefundsAtOnce
 	// TraitSpansSlots marks a read that the router divides among partitions.

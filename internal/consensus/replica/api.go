@@ -196,6 +196,8 @@ type Request struct {
 	IsBackground bool
 	// MayBecomeSlotWide marks a payload for which Execute can return a slot key. The session's order then covers that slot.
 	MayBecomeSlotWide bool
+	// IsMeasured asks for Result.Usage.
+	IsMeasured bool
 	// IsReturnable allows OutcomeReturned.
 	IsReturnable bool
 	// IsAbandoned, unless it is nil, is called before each attempt. If it reports true, the request gets OutcomeReturned.
@@ -230,11 +232,19 @@ const (
 	OutcomeReturned
 )
 
+// Usage is what the execution of a request has consumed at this replica.
+type Usage struct {
+	Duration time.Duration
+	// WrittenBytes is the size of the long rows that it wrote.
+	WrittenBytes int
+}
+
 // Result is the answer to a request.
 type Result struct {
 	Outcome Outcome
 	// Reply may be shared with other results, and must not be modified.
 	Reply []byte
+	Usage Usage
 	// AttemptCount is the number of times that the request was proposed.
 	AttemptCount int
 	// HasConflict is set for a proposal that met another pending write on one of its keys.

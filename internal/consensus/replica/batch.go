@@ -24,7 +24,9 @@ func (r *Replica) addTask(p *proposal) {
 	if r.executor.highestBatched.IsBefore(p.getPosition()) {
 		r.executor.highestBatched = p.getPosition()
 	}
-	r.executor.nextWork.tasks = append(r.executor.nextWork.tasks, task{proposal: p, position: p.getPosition(), keys: p.keys, payload: p.payload, needsReply: p.request != nil})
+	r.executor.nextWork.tasks = append(r.executor.nextWork.tasks, task{
+		proposal: p, position: p.getPosition(), keys: p.keys, payload: p.payload, needsReply: p.request != nil, isMeasured: p.request != nil && p.request.IsMeasured,
+	})
 	p.state, p.isInBatch = stateExecuted, true
 	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
 }
@@ -103,7 +105,7 @@ func (r *Replica) finishTask(t *task) {
 		if !p.isRead {
 			r.acknowledgements.recordWrite(r.identity.member.Incarnation, p)
 		}
-		request.hasConflict = p.hasConflict
+		request.hasConflict, request.usage = p.hasConflict, t.usage
 		request.deliverResult(OutcomeExecuted, t.reply)
 		r.resolveAttempt(request, stateExecuted)
 	}

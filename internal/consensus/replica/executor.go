@@ -28,6 +28,8 @@ type task struct {
 	keys       []order.KeyHash
 	payload    []byte
 	needsReply bool
+	isMeasured bool
+	usage      Usage
 	reply      []byte
 	undeclared []order.KeyHash
 	// hasChangedRows can be true for a read too, which removes expired keys.
@@ -155,13 +157,22 @@ func (x *executor) runTask(t *task) bool {
 	if b.needsPause = !x.machine.WaitForStore() && !b.ignoresStore || !x.loadLongRows(t.keys, t.payload, &b.loadCursor); b.needsPause {
 		return false
 	}
-	changeCount := x.machine.GetChangeCount()
+	changeCount, start := x.machine.GetChangeCount(), x.measureUsage(t.isMeasured, Usage{})
 	t.reply, t.undeclared = x.machine.Execute(t.position, t.keys, t.payload, t.needsReply)
+	t.usage = x.measureUsage(t.isMeasured, start)
 	t.hasChangedRows = x.machine.GetChangeCount() != changeCount
 	b.executedCount++
 	b.needsPause = x.slicer.shouldPause(b.sliceEnd)
 	// A later task may name this one as its predecessor (rule 8).
 	return !b.needsPause && len(t.undeclared) == 0 && x.machine.GetJournalBytes() <= maxJournalBytes
+}
+
+// measureUsage returns the usage since start, which is zero or a result for zero. It returns zero unless isMeasured.
+func (x *executor) measureUsage(isMeasured bool, start Usage) Usage {
+	if !isMeasured || x.slicer.readMonotonic == nil {
+		return Usage{}
+	}
+	return Usage{x.slicer.readMonotonic() - start.Duration, x.machine.GetJournalBytes() - start.WrittenBytes}
 }
 
 func (x *executor) prefetchFromDisk(p *proposal) {

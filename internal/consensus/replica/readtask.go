@@ -13,6 +13,8 @@ type readTask struct {
 	keys           []order.KeyHash
 	payload, reply []byte
 	hasReply       bool
+	isMeasured     bool
+	usage          Usage
 }
 
 // addReadTask is tryRead during a batch.
@@ -25,7 +27,7 @@ func (r *Replica) addReadTask(w waitingRead) bool {
 	if status := r.checkRequest(q); status != ClaimValid {
 		return !q.hasUnfinishedPredecessor() && r.refuseRead(q, status)
 	}
-	r.executor.nextWork.reads, q.isInBatch = append(r.executor.nextWork.reads, readTask{waitingRead: w, keys: q.Keys, payload: q.Payload}), true
+	r.executor.nextWork.reads, q.isInBatch = append(r.executor.nextWork.reads, readTask{waitingRead: w, keys: q.Keys, payload: q.Payload, isMeasured: q.IsMeasured}), true
 	return true
 }
 
@@ -43,7 +45,9 @@ func (x *executor) runReadTasks() bool {
 			if len(t.keys) == 0 || x.replyBytes >= maxStepReplyBytes || !x.loadLongRows(t.keys, t.payload, new(0)) {
 				return false
 			}
+			start := x.measureUsage(t.isMeasured, Usage{})
 			t.reply, t.hasReply = x.evaluateRead(t.payload)
+			t.usage = x.measureUsage(t.isMeasured, start)
 			x.batch.evaluatedCount++
 		}
 	}
@@ -58,6 +62,7 @@ func (r *Replica) finishReadTask(t *readTask) {
 	case q.hasUnfinishedPredecessor() || r.checkRequest(q) != ClaimValid:
 		r.reads.waiting = append(r.reads.waiting, t.waitingRead)
 	default:
+		q.usage = t.usage
 		r.answerRead(q, t.reply, t.hasReply)
 	}
 }

@@ -45,6 +45,8 @@ type request struct {
 	snapshotPosition order.Position
 	// wasOffloaded marks a large read that has had a batch of its own. If that is interrupted, Step evaluates the read.
 	wasOffloaded bool
+	// usage is zero unless IsMeasured.
+	usage Usage
 	// isReusable marks a finished barrier read to which only timeouts refers.
 	isReusable bool
 	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
@@ -254,7 +256,7 @@ func (q *request) hasUnfinishedPredecessor() bool {
 func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
-		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
+		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
 	}
 }
 

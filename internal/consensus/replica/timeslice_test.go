@@ -158,3 +158,17 @@ func TestReadsWithoutKeysAreDividedAmongSteps(t *testing.T) {
 		a.Step(a.getClock())
 	}
 }
+
+func TestOnlyMeasuredRequestsReportTheirUsage(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.pauseAfterEachProposal()
+	for _, request := range []Request{{Payload: []byte("x")}, {Payload: []byte("x"), IsMeasured: true}, {IsRead: true}, {IsRead: true, IsMeasured: true}} {
+		var result Result
+		request.Keys, request.Done = []order.KeyHash{1}, func(answer Result) { result = answer }
+		a.Submit(a.getClock(), request)
+		exchangeMessages(a, b, c)
+		if result.Reply == nil || (result.Usage.Duration == time.Second) != request.IsMeasured {
+			t.Errorf("the request %+v has the result %+v", request, result)
+		}
+	}
+}

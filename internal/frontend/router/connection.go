@@ -14,6 +14,8 @@ import (
 // It is safe for concurrent use.
 type Connection struct {
 	Session uint64
+	// Credits gets the costs in the replies. It may be nil.
+	Credits *Credits
 
 	// hasBlockedKeys saves the lock while blockedKeys is nil.
 	hasBlockedKeys atomic.Bool

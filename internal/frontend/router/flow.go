@@ -210,9 +210,12 @@ func (c *core) finishRequest(r *request) {
 func (c *core) sendReply(to requester, reply Reply) {
 	if to.link != nil {
 		c.forwardReply(to, reply)
-	} else {
-		c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
+		return
 	}
+	if reply.Cost > 0 && to.connection != nil && to.connection.Credits != nil {
+		to.connection.Credits.RecordCost(reply.Cost)
+	}
+	c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
 }
 
 func (c *core) receiveLocalReply(r *request, reply Reply) {

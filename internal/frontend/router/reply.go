@@ -12,6 +12,8 @@ import (
 // Reply is the answer to an operation. Routing depends only on its Outcome.
 type Reply struct {
 	Outcome replica.Outcome
+	// Cost is what the replica measured for an executed operation with a CostClass, in the units of Operation.GetCost, and otherwise 0.
+	Cost uint16
 	// Data is the RESP for the client, or for OutcomeMoved an encoded slot table. It must not be modified.
 	Data []byte
 }
@@ -19,25 +21,26 @@ type Reply struct {
 // The error replies of the router and the replicas.
 var (
 	ReplyNoQuorum   = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM no majority of sites is reachable")
-	ReplyUnknown    = Reply{replica.OutcomeUnknown, []byte("-UNKNOWN the write may or may not take effect\r\n")}
+	ReplyUnknown    = Reply{Outcome: replica.OutcomeUnknown, Data: []byte("-UNKNOWN the write may or may not take effect\r\n")}
 	ReplyOverloaded = newRefusal(replica.OutcomeOverloaded, "OVERLOADED the server is shedding load")
 	ReplyRestoring  = newRefusal(replica.OutcomeRestoring, "NOQUORUM a restore of the cluster is unfinished")
 )
 
 func newRefusal(outcome replica.Outcome, message string) Reply {
-	return Reply{outcome, slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))}
+	return Reply{Outcome: outcome, Data: slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))}
 }
 
 // NewExecutedReply returns the reply to an operation whose result is the RESP in data.
-func NewExecutedReply(data []byte) Reply { return Reply{replica.OutcomeExecuted, data} }
+func NewExecutedReply(data []byte) Reply { return Reply{Outcome: replica.OutcomeExecuted, Data: data} }
 
 // NewMovedReply returns the reply of a Local to an operation that had no effect, because table
 // supersedes one of its claims. The router that the operation started at consumes it.
 func NewMovedReply(table slotmap.Table) Reply {
-	return Reply{replica.OutcomeMoved, table.AppendEncoding(nil)}
+	return Reply{Outcome: replica.OutcomeMoved, Data: table.AppendEncoding(nil)}
 }
 
 func serializeReply(c *codec.Coder, reply *Reply) {
 	codec.Unsigned(c, &reply.Outcome)
+	codec.Unsigned(c, &reply.Cost)
 	codec.Bytes(c, &reply.Data)
 }

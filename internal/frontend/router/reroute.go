@@ -10,7 +10,9 @@ import (
 
 // NewReturnedReply returns the reply of a Local to an operation that had no effect, and that another replica may run.
 // The client gets refusal if none does.
-func NewReturnedReply(refusal Reply) Reply { return Reply{replica.OutcomeReturned, refusal.Data} }
+func NewReturnedReply(refusal Reply) Reply {
+	return Reply{Outcome: replica.OutcomeReturned, Data: refusal.Data}
+}
 
 func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	r.flow.removeFromRoute(r)
@@ -39,5 +41,5 @@ func (r *request) wasReturned() bool { return r.refusalData != "" }
 
 // getReturnRefusal returns the reply to a returned request that cannot run elsewhere.
 func (r *request) getReturnRefusal() Reply {
-	return Reply{replica.OutcomeNoQuorum, []byte(r.refusalData)}
+	return Reply{Outcome: replica.OutcomeNoQuorum, Data: []byte(r.refusalData)}
 }

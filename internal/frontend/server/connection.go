@@ -88,6 +88,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: computeMasterSeed(accepted.RemoteAddr()),
 		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
+	c.routing.Credits = &c.pipeline.credits
 	c.inputWait.endWait()
 	c.outputWait.endWait()
 	c.arrivals.startBacklog(c.startTime) // The socket has no time for the requests that a TLS handshake has read.
@@ -255,12 +256,7 @@ func (c *connection) writeBatch(batch *request) error {
 		batch = batch.next
 		reply := current.getReply()
 		c.server.Refusals.countReply(reply)
-		switch {
-		case current.replacesRecordedSize && resp.Type(reply[0]) != resp.TypeError:
-			c.server.replySizes.recordSize(current.firstKey, len(reply))
-		case current.isRead:
-			c.server.replySizes.raiseSize(current.firstKey, len(reply))
-		default:
+		if !current.isRead {
 			unknownCount += current.countUnknownWrites()
 		}
 		if current.stepwiseExec != nil && len(reply) > 0 && resp.Type(reply[0]) == resp.TypeError {

@@ -1,11 +1,5 @@
 package server
 
-import (
-	"sync/atomic"
-
-	"github.com/vurelia/onetrip/internal/consensus/order"
-)
-
 // A connection stops reading requests while it is at one of these limits, so TCP flow control
 // blocks its client. See journal/design/client-connections.md.
 const (
@@ -44,40 +38,3 @@ var (
 		"of the connection or the node; pipeline fewer large reads\r\n")
 	replyWriteDiscarded = []byte("-UNKNOWN the reply to this write exceeds the limit on unread replies of the connection or the node\r\n")
 )
-
-// replySizeTable remembers which keys had large values, so that a pipeline that reads them is
-// limited from its first request. It is a direct-mapped cache: an entry holds the upper half of a
-// key's hash and a size.
-type replySizeTable [4096]atomic.Uint64
-
-const (
-	minRecordedBytes = 8 << 10
-	sizeMask         = 1<<32 - 1
-)
-
-func (t *replySizeTable) getEntry(key order.KeyHash) *atomic.Uint64 {
-	return &t[uint64(key)%uint64(len(t))]
-}
-
-// getSize returns the size recorded for key, or 0.
-func (t *replySizeTable) getSize(key order.KeyHash) int {
-	entry := t.getEntry(key).Load()
-	if (entry^uint64(key))&^sizeMask != 0 {
-		return 0
-	}
-	return int(entry & sizeMask)
-}
-
-// recordSize notes the size of a value that was just read from or written to key.
-func (t *replySizeTable) recordSize(key order.KeyHash, size int) {
-	if size >= minRecordedBytes || t.getSize(key) >= minRecordedBytes {
-		t.getEntry(key).Store(uint64(key)&^sizeMask | uint64(size))
-	}
-}
-
-// raiseSize is recordSize for a size that is only a lower bound.
-func (t *replySizeTable) raiseSize(key order.KeyHash, size int) {
-	if size >= minRecordedBytes && size > t.getSize(key) {
-		t.recordSize(key, size)
-	}
-}

@@ -1,14 +1,11 @@
 package server
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestLongValueOfAnotherKeyDoesNotLimitWritesOfACounter(t *testing.T) {
@@ -42,41 +39,4 @@ func TestEarlierLongValueDoesNotLimitWritesOfACounter(t *testing.T) {
 			t.Errorf("%d writes are in flight after %.8q, expected %d", len(backend), line, maxInFlightCount)
 		}
 	}
-}
-
-const longValueCount = 40
-
-// checkLongValueWriteLimit pipelines an APPEND for each of longValueCount keys, whose values of 1 MiB another node stores.
-// It returns an error if the values in flight exceed maxInFlightBytes.
-func checkLongValueWriteLimit(server *testServer, client *testClient, backend manualBackend) error {
-	const expectedCount = maxInFlightBytes / rowformat.MaxValueBytes
-	var lines []string
-	for index := range longValueCount {
-		lines = append(lines, fmt.Sprintf("APPEND key%d x", index))
-	}
-	requests := encodeCommands(append(lines, slices.Repeat([]string{"DECR counter"}, maxInFlightCount)...)...)
-	go func() { _, _ = client.socket.Write(requests) }() // After a failure, waitUntilBlocked times out.
-	server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) == p.inFlightCount })
-	if len(backend) > expectedCount {
-		return fmt.Errorf("%d writes are in flight, expected at most %d", len(backend), expectedCount)
-	}
-	return nil
-}
-
-func TestRecordedSizesLimitWritesOfAnotherNodesLongValues(t *testing.T) {
-	backend := newManualBackend()
-	server := startServerWithBackend(t, backend)
-	client := server.connectClient()
-	for index := range longValueCount {
-		client.sendCommands(fmt.Sprintf("SET key%d %s", index, strings.Repeat("v", rowformat.MaxValueBytes)))
-		(<-backend)(replyOK)
-		client.expectReplies("OK")
-	}
-	testutil.RequireNoError(t, checkLongValueWriteLimit(server, client, backend))
-}
-
-func TestUnseenLongValuesOfAnotherNodeLimitWrites(t *testing.T) {
-	backend := newManualBackend()
-	server := startServerWithBackend(t, backend)
-	knownissue.ExpectFailure(t, func() error { return checkLongValueWriteLimit(server, server.connectClient(), backend) })
 }

@@ -19,6 +19,7 @@ import (
 type pipeline struct {
 	reader, writer *fiber.Fiber
 	pacer          writePacer
+	credits        router.Credits
 
 	mutex               sync.Mutex
 	readerWake          fiber.Cond
@@ -73,7 +74,7 @@ func (p *pipeline) waitUntil(deadline time.Time, isReadyLocked func() bool) bool
 // canSubmitLocked reports whether the operations in flight are within their limits.
 func (p *pipeline) canSubmitLocked() bool {
 	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && p.writeCost < maxWriteCost &&
-		p.routedBytes <= p.memory.budget.maxRoutedBytes &&
+		p.routedBytes <= p.memory.budget.maxRoutedBytes && p.credits.HasCredit() &&
 		(p.reservedBytes == 0 || p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1))
 }
 
@@ -123,8 +124,6 @@ func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, 
 	for _, key := range operation.Keys {
 		if length := lengths.GetLength(key); length > 0 && p.chargeKey(key) {
 			r.chargedKeys, storedBytes = append(r.chargedKeys, key), storedBytes+length
-		} else if operation.CopiesValues {
-			storedBytes += length
 		}
 	}
 	r.inFlightBytes += storedByteWeight * max(storedBytes-len(operation.Payload), replyBytes)
@@ -206,6 +205,9 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost
+		if r.hasCredit {
+			p.credits.ReturnCredit()
+		}
 		p.releaseRoutedBytesLocked()
 		p.chargedKeys.ReleaseKeys(r.chargedKeys)
 	}

@@ -107,29 +107,12 @@ func TestClientThatDoesNotReadIsBounded(t *testing.T) {
 }
 
 func TestPredictedReplySizeLimitsReadsInFlight(t *testing.T) {
-	for key, expectedCount := range map[string]int{"unknown": 256, "large": 32} {
-		backend := newManualBackend()
-		server := startServerWithBackend(t, backend)
-		reader := server.connectClient()
-		reader.runScript("PING => PONG")
-		writer := server.connectClient()
-		writer.sendCommands("SET large " + strings.Repeat("v", rowformat.MaxValueBytes))
-		(<-backend)(replyOK)
-		reader.sendCommands(slices.Repeat([]string{"GET " + key}, 1000)...)
-		server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
-		if len(backend) != expectedCount {
-			t.Errorf("%d reads of key %s are in flight, expected %d", len(backend), key, expectedCount)
-		}
-	}
-}
-
-func TestPredictedReplySizeLimitsWritesThatReturnValues(t *testing.T) {
 	backend := newManualBackend()
 	server := startServerWithBackend(t, backend)
-	server.connectClient().sendCommands(slices.Repeat([]string{"GETEX key EX 10"}, 1000)...)
+	server.connectClient().sendCommands(slices.Repeat([]string{"GET a"}, 1000)...)
 	server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
 	if len(backend) != 256 {
-		t.Errorf("%d writes are in flight, expected 256", len(backend))
+		t.Errorf("%d reads are in flight, expected 256", len(backend))
 	}
 }
 
@@ -243,7 +226,7 @@ func TestStoredLengthsLimitOperationsInFlight(t *testing.T) {
 	}
 	for template, expectedCount := range map[string]int{
 		"EXPIRE {k}# 10": 9, "EXISTS {k}#": 8, "ONCE # GETEX {k}0": 7, "STALEGET {k}# {k}97 {k}98 {k}99": 8,
-		"MGET {k}# {k}# {k}# {k}#": 8, "EXPIRE {k}0 10": maxInFlightCount, "EXPIRE short# 10": maxInFlightCount,
+		"MGET {k}# {k}# {k}# {k}#": 8, "SET {k}0 10": maxInFlightCount, "SET short# 10": maxInFlightCount,
 	} {
 		backend, options := newManualBackend(), newTestOptions()
 		options.Backend, options.StoredLengths = backend, lengths

@@ -14,24 +14,22 @@ import (
 // request is a command between its arrival and the sending of its reply.
 type request struct {
 	// Set by the reader before the request enters the pipeline.
-	pipeline      *pipeline
-	protocol      resp.Protocol
-	isRead        bool
-	returnsValues bool // true for every read
-	deferred      deferredReplies
-	firstKey      order.KeyHash
-	inFlightBytes int
-	routedBytes   int
-	reservedBytes int
-	writeCost     int
-	arrivalTime   time.Time
-	sampleStart   time.Time // zero unless the writePacer samples its latency
-	chargedKeys   []order.KeyHash
-	fanOut        *fanOut       // nil for at most one operation
-	stepwiseExec  *stepwiseExec // nil for any other request
-	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
-	replacesRecordedSize bool
-	needsArrayHeader     bool // see command.Call
+	pipeline         *pipeline
+	protocol         resp.Protocol
+	isRead           bool
+	returnsValues    bool // true for every read
+	deferred         deferredReplies
+	inFlightBytes    int
+	routedBytes      int
+	reservedBytes    int
+	writeCost        int
+	arrivalTime      time.Time
+	sampleStart      time.Time // zero unless the writePacer samples its latency
+	chargedKeys      []order.KeyHash
+	fanOut           *fanOut       // nil for at most one operation
+	stepwiseExec     *stepwiseExec // nil for any other request
+	hasCredit        bool          // of pipeline.credits
+	needsArrayHeader bool          // see command.Call
 
 	// Guarded by pipeline.mutex.
 	next          *request

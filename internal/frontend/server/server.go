@@ -101,7 +101,6 @@ type Server struct {
 	startTime         time.Time
 	view              atomic.Pointer[siteView]
 	isDraining        atomic.Bool
-	replySizes        replySizeTable
 	memory            memoryBudget
 	idleClients       idleQueue
 	goroutines        sync.WaitGroup

@@ -6,7 +6,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
@@ -108,8 +107,8 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	r.arrivalTime = c.arrivals.arrivalTime
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
-	if keys := operations[0].Keys; len(keys) > 0 {
-		r.firstKey = keys[0]
+	if r.hasCredit = operations[0].CostClass != 0 && (!r.isRead || operations[0].HasScript); r.hasCredit {
+		c.pipeline.credits.TakeCredit(r.arrivalTime)
 	}
 	for _, operation := range operations {
 		r.inFlightBytes += len(operation.Payload)
@@ -120,36 +119,12 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
 		}
 	}
-	payloadBytes, recordedBytes := r.inFlightBytes, c.server.replySizes.getSize(r.firstKey)
-	isMetadataRead := operations[0].Kind == command.KindRead && !operations[0].ReturnsValues // such as TTL
-	if isMetadataRead {
-		recordedBytes = 0
-	}
-	r.replacesRecordedSize = r.isRead && recordedBytes >= minRecordedBytes
+	recordedBytes := 0
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
 			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
 		}
 	}
-	if !r.returnsValues || isMetadataRead {
-		c.chargeRecordedSizes(r, operations[0].Keys)
-	}
-	if !r.isRead && payloadBytes >= minRecordedBytes {
-		c.server.replySizes.raiseSize(r.firstKey, payloadBytes)
-		if len(operations[0].Keys) > 1 {
-			operations[0].VisitWrittenValues(minRecordedBytes, c.server.replySizes.raiseSize)
-		}
-	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)
 	return r
-}
-
-// chargeRecordedSizes charges r for each of keys that no request in flight has paid for. StoredLengths lacks the values
-// of the site's other nodes.
-func (c *connection) chargeRecordedSizes(r *request, keys []order.KeyHash) {
-	for _, key := range keys {
-		if size := c.server.replySizes.getSize(key); size >= minRecordedBytes && c.pipeline.chargeKey(key) {
-			r.chargedKeys, r.inFlightBytes = append(r.chargedKeys, key), r.inFlightBytes+size
-		}
-	}
 }

@@ -1,0 +1,60 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// runRoundTrip submits up to maxCount operations, answers each with cost, and returns their number.
+func runRoundTrip(credits *Credits, now time.Time, maxCount int, cost uint16) (count int) {
+	for ; count < maxCount && credits.HasCredit(); count++ {
+		credits.TakeCredit(now)
+	}
+	for range count {
+		credits.RecordCost(cost)
+		credits.ReturnCredit()
+	}
+	return count
+}
+
+func TestCreditsFollowTheMeasuredCost(t *testing.T) {
+	var credits Credits
+	now := time.Unix(1, 0)
+	for _, phase := range []struct {
+		name                     string
+		idleDuration             time.Duration
+		roundTripCount, depth    int
+		cost                     uint16
+		minExpected, maxExpected int
+	}{
+		{"unpipelined", 0, 1000, 1, 1, InitialCreditCount, InitialCreditCount},
+		{"one cheap round trip", 0, 1, MaxCreditCost, 1, 1000, 2000},
+		{"cheap pipeline", 0, 3, MaxCreditCost, 1, 8000, MaxCreditCost},
+		{"one preempted execution", 0, 1, 1, MaxCreditCost, 7000, MaxCreditCost},
+		{"expired", creditLifetime + 1, 1, 1, 1, InitialCreditCount, InitialCreditCount},
+		{"long values", 0, 1, MaxCreditCost, 256, 32, 32 + creditSmoothing},
+		{"highest cost", 0, 10, MaxCreditCost, MaxCreditCost, 1, creditSmoothing},
+	} {
+		now = now.Add(phase.idleDuration)
+		for range phase.roundTripCount {
+			runRoundTrip(&credits, now, phase.depth, phase.cost)
+		}
+		if count := int(credits.getCount()); count < phase.minExpected || count > phase.maxExpected {
+			t.Errorf("after the phase %+v there are %d credits", phase, count)
+		}
+	}
+}
+
+func TestCostInAForwardedReplyReachesTheConnection(t *testing.T) {
+	sent, received := Reply{Cost: MaxCreditCost, Data: []byte("+OK\r\n")}, Reply{}
+	encoder := codec.NewEncoder(nil)
+	serializeReply(encoder, &sent)
+	serializeReply(codec.NewDecoder(encoder.GetBytes()), &received)
+	connection := &Connection{Credits: new(Credits)}
+	new(core).sendReply(requester{connection: connection}, received)
+	if count := connection.Credits.getCount(); count >= InitialCreditCount {
+		t.Errorf("the connection has %d credits; expected fewer than %d", count, InitialCreditCount)
+	}
+}

@@ -1,0 +1,35 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	// costUnitDuration is about a replica's CPU time for one key of a small write.
+	costUnitDuration = 10 * time.Microsecond
+	// unmeasuredScriptCost lets an idle partition start the router.InitialCreditCount scripts of about one connection.
+	unmeasuredScriptCost = 24
+	// A sample has the weight costSmoothing in the mean of its class. It counts as at most maxCostGrowth times that mean,
+	// since it includes any preemption.
+	costSmoothing, maxCostGrowth = 0.25, 16
+)
+
+// measuredCosts has the mean cost of the recent executions of each command.CostClass, or 0 before the first.
+type measuredCosts [command.CostClassCount]float32
+
+// getCost returns what operation reserves in addition to its GetCost.
+func (m *measuredCosts) getCost(operation *command.Operation) int {
+	if operation.HasScript && m[operation.CostClass] == 0 {
+		m[operation.CostClass] = unmeasuredScriptCost
+	}
+	return int(m[operation.CostClass])
+}
+
+// recordExecution returns the cost of an execution of this duration, which is at least 1.
+func (m *measuredCosts) recordExecution(class command.CostClass, duration time.Duration) int {
+	cost := max(float32(duration)/float32(costUnitDuration), 1)
+	m[class] += costSmoothing * (min(cost, maxCostGrowth*max(m[class], 1)) - m[class])
+	return int(cost)
+}

@@ -1,0 +1,48 @@
+# Measured costs and credits
+
+## Problem
+
+A connection guessed what its commands would cost: from a table of recent value sizes, from a flag for commands that copy a value, and from the steps of a script's last run.
+The dry run assumed 128 KiB for each value under a token, which made a Lua hold with three keys cost about a hundred units. Each guess had a known issue, and a collection command has no guess at all.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Only charge afterwards | Not enough. The first cost arrives a round trip after the first 2,048 units were proposed, and a proposal cannot be refused |
+| Reserve the worst case | Not built. At about 5 ms for a script, a partition could have 200 in flight, and the target needs 4,000 |
+| A cost limit in each proposal, and a retry with a higher one | Not built. It is the only hard bound. But it changes execution, and a chain of `RENAME`s would learn one cost in each round trip |
+| Each command family reports its work | Not built. A family that forgets is free |
+| The replica measures time and bytes; small initial credits (chosen) | It needs nothing from a command |
+
+An operation has a *cost class*, a hash of its command or script. Plain reads, `SET`, counters and native holds have none, and take no clock reading.
+Admission reserves the mean time of the class, which covers pools of unpipelined connections. The reply carries the actual cost to the connection, also from another node.
+The connection must be the one to wait: at the partition a command is refused after 1 s.
+
+Measured time includes preemption. So a sample counts as at most 16 times its class's mean, and one reply removes at most an eighth of the credits.
+
+The table of stored lengths and the dry run's charges stay. They are the receiver's own data, and they bound the first round trip. So does the estimate of a connection's reply sizes, which bounds its memory.
+
+## Results
+
+Three sites with two nodes each on six cores of a busy machine, a floor of 68 ms, one run each. The values have 1 MB, and were written at another site. The third column of each pair is the slowest `INCR` at another site meanwhile.
+
+| One pipeline | Before: time | Errors | Other site | After: time | Errors | Other site |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,500 `RESOLVE`s after short replies | 2.6 s | 356 `-UNKNOWN` | 2.2 s | 8.6 s | 0 | 0.65 s |
+| 600 scripts at the step limit, after a short run | 2.5 s | 0 | 2.4 s | 5.9 s | 6 `-OVERLOADED` | 0.22 s |
+| 2,000 chained `RENAME`s | 0.9 s | 0 | `-OVERLOADED` | 7.3 s | 0 | 0.56 s |
+| 400 `APPEND`s | 1.7 s | 0 | 0.08 s | 2.0 s | 0 | 0.07 s |
+| 1,000 `GET`s after short replies | 2.5 s | 0 | 0.17 s | 3.3 s | 0 | 0.16 s |
+| 1,000 `EXPIRE`s of absent keys | 0.09 s | 0 | 0.07 s | 0.18 s | 0 | 0.07 s |
+| 5,000 short scripts | 0.19 s | 0 | 0.06 s | 0.27 s | 0 | 0.07 s |
+
+The last two rows are the price: a first burst takes one more round trip.
+
+My first version measured only time. A `RENAME` copies 1 MB quickly and the store pays later, so 155 of them were refused for the store's backlog. The bytes that an execution adds to the journal now count too.
+
+## What remains
+
+- Commands that turn costly at once are admitted at their earlier cost for one round trip, if they come from hundreds of connections, or from one whose credits have just grown.
+  `partition.TestScriptThatBecomesLongStallsNoPartition` is expected to fail. Only the limit in each proposal would end that.
+- A connection that has had short replies no longer knows the long values of another node before it reads them. Replies beyond the limit on unread ones get `-OVERLOADED`.
