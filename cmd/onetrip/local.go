@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,7 @@ const defaultLocalDirectory = "data"
 func newLocalCommand() *cobra.Command {
 	var options localcluster.Options
 	var topologyPath string
+	var maxClockError time.Duration
 	command := &cobra.Command{
 		Use:   "local",
 		Short: "Run a cluster on this machine, with wide-area delays injected",
@@ -42,6 +44,9 @@ their previous values.`,
 				if options.Topology, err = topology.Load(topologyPath); err != nil {
 					return err
 				}
+			}
+			if command.Flag("max-clock-error").Changed {
+				options.MaxClockError = &maxClockError
 			}
 			options.Progress = command.ErrOrStderr()
 			// A closed output does not end the cluster. A closed terminal stops it in order.
@@ -64,6 +69,7 @@ their previous values.`,
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(synthesis.Names, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
 	flags.DurationVar(&options.TokenRetention, "token-retention", 0, fmt.Sprintf("how long the result of a write with a token is kept (default %s)", config.DefaultTokenRetention))
+	flags.DurationVar(&maxClockError, "max-clock-error", 0, "turn on local reads with this bound on the error of a wall clock, such as 1ms; 0 turns them off")
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")
 	flags.BoolVar(&options.IsSecure, "secure", false, "use TLS and the user admin, with the files certificates/ca.crt and admin.password in the data directory")
 	return command

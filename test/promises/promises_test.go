@@ -31,6 +31,8 @@ var (
 	outputPath   = flag.String("output", "", "new directory that keeps each scenario's data, logs and history.txt")
 	linkRate     = flag.Int("link-rate", 0, "bytes per second of a limited link, in place of the drawn rate")
 	isSecure     = flag.Bool("secure", false, "use TLS and a login with -rounds")
+
+	maxClockError = flag.Duration("max-clock-error", 0, "turn on local reads with this bound")
 )
 
 const (
@@ -114,7 +116,7 @@ func startRun(t *testing.T, s scenario) *run {
 	r := &run{scenario: s, t: t, executable: clustertest.BuildExecutable(t), random: rand.New(rand.NewPCG(*seed, 0)),
 		workload: &workload{tokenWrites: make(chan operation, 64), batches: make(chan []*operation, maxImportCount)}, machine: startMachineMonitor(t.Context()),
 		faultDuration: time.Second, progressTimeout: recoveryTimeout, maxJitterMilliseconds: 15, pipelineDepths: []int{1, 8}, meanDelay: 60 * time.Millisecond}
-	options := localcluster.Options{Executable: r.executable, NodesPerSite: s.nodesPerSite, IsSecure: s.isSecure,
+	options := localcluster.Options{Executable: r.executable, NodesPerSite: s.nodesPerSite, IsSecure: s.isSecure, MaxClockError: maxClockError,
 		BasePort: clustertest.ReservePorts(t, localcluster.GetPortCount(maxNodeCount)),
 		Topology: clustertest.NewTopology(7, 20*time.Millisecond), StatusInterval: 10 * time.Millisecond}
 	if *outputPath != "" {

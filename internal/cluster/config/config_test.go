@@ -104,6 +104,7 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 		{name, name + "\nstatus_interval = '2'", `line 3: status_interval: "2" is not a duration`},
 		{name, name + "\nstatus_interval = '2s'", "line 3: status_interval: 2s is outside"},
 		{name, name + "\ntoken_retention = '0s'", "line 3: token_retention: "},
+		{name, name + "\nmax_clock_error = '1s'", "line 3: max_clock_error: "},
 		{name, name + "\nstale_read_limit = '-1s'", "line 3: stale_read_limit: "},
 		{name, name + "\ncache_bytes = 512", "line 3: cache_bytes: 512 is below"},
 		{"weight = 2", "weight = nan", "line 6: site[0].weight: NaN"},

@@ -15,6 +15,7 @@ type document struct {
 	StatusInterval       any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
 	TokenRetention       any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
 	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
+	MaxClockError        any         `toml:"max_clock_error,omitempty" comment:"Turns on local reads. Every node's wall clock must be within this of the true time."`
 	DrainDelay           any         `toml:"drain_delay" comment:"How long a stopping node keeps serving after /readyz fails, so that a load balancer can notice."`
 	CacheBytes           int64       `toml:"cache_bytes,omitempty" comment:"Memory for each node's cached data, used as data arrives."`
 	FaultFile            string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
@@ -70,6 +71,9 @@ func (c *Cluster) Encode() ([]byte, error) {
 		CertificateDirectory: c.CertificateDirectory,
 		CertificateHosts:     c.CertificateHosts,
 		IsInsecure:           c.IsInsecure,
+	}
+	if c.MaxClockError != 0 {
+		file.MaxClockError = c.MaxClockError.String()
 	}
 	if c.PartitionCount != c.getLargestSiteSize() {
 		file.PartitionCount = &c.PartitionCount

@@ -46,6 +46,7 @@ func parseCluster(content []byte, directory string) (*Cluster, error) {
 		TokenRetention: DefaultTokenRetention.String(),
 		StaleReadLimit: DefaultStaleReadLimit.String(),
 		DrainDelay:     "0s",
+		MaxClockError:  "0s",
 	}
 	var errs errorList
 	assignTable(&errs, "", reflect.ValueOf(&file).Elem(), values)
@@ -77,6 +78,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		{"status_interval", d.StatusInterval, &cluster.StatusInterval},
 		{"token_retention", d.TokenRetention, &cluster.TokenRetention},
 		{"stale_read_limit", d.StaleReadLimit, &cluster.StaleReadLimit},
+		{"max_clock_error", d.MaxClockError, &cluster.MaxClockError},
 		{"drain_delay", d.DrainDelay, &cluster.DrainDelay},
 	} {
 		text := fmt.Sprint(setting.value)

@@ -22,6 +22,7 @@ func (m *manifest) buildConfig(listed *memberList) *config.Cluster {
 		StatusInterval: m.StatusInterval,
 		TokenRetention: cmp.Or(m.TokenRetention, config.DefaultTokenRetention),
 		StaleReadLimit: config.DefaultStaleReadLimit,
+		MaxClockError:  m.MaxClockError,
 		CacheBytes:     m.CacheBytes,
 		FaultFile:      faultFileName,
 	}

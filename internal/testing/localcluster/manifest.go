@@ -59,6 +59,7 @@ type manifest struct {
 	Scheme         string            `json:"scheme"`
 	StatusInterval time.Duration     `json:"status_interval_ns"`
 	TokenRetention time.Duration     `json:"token_retention_ns,omitempty"`
+	MaxClockError  time.Duration     `json:"max_clock_error_ns,omitempty"`
 	CacheBytes     int64             `json:"cache_bytes"`
 	IsSecure       bool              `json:"secure"`
 }
@@ -120,6 +121,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	m.Scheme = cmp.Or(options.Scheme, m.Scheme, config.DefaultScheme)
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
 	m.TokenRetention = cmp.Or(options.TokenRetention, m.TokenRetention)
+	m.MaxClockError = *cmp.Or(options.MaxClockError, &m.MaxClockError)
 	if saved == nil {
 		nodesPerSite := cmp.Or(options.NodesPerSite, 1)
 		if nodesPerSite < 1 || nodesPerSite > maxNodesPerSite {

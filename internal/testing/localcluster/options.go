@@ -32,6 +32,8 @@ type Options struct {
 	StatusInterval time.Duration
 	// TokenRetention defaults to config.DefaultTokenRetention.
 	TokenRetention time.Duration
+	// MaxClockError is that of config.Cluster. With nil, a resumed cluster keeps its value.
+	MaxClockError *time.Duration
 	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
 	// IsSecure turns on TLS and the user AdminUserName; see LoadCredentials. The cluster then stays secure.
