@@ -47,12 +47,17 @@ func loadWorkload(t testing.TB, name string) *workload.Workload {
 	return loaded
 }
 
-// startCluster starts the first siteCount sites of the short-delays workload, and makes the test parallel.
-func startCluster(t *testing.T, siteCount int, options localcluster.Options) *testCluster {
-	t.Helper()
+// acquireClusterSlot makes the test parallel.
+func acquireClusterSlot(t *testing.T) {
 	t.Parallel()
 	clusterSlots <- struct{}{}
 	t.Cleanup(func() { <-clusterSlots })
+}
+
+// startCluster starts the first siteCount sites of the short-delays workload, and makes the test parallel.
+func startCluster(t *testing.T, siteCount int, options localcluster.Options) *testCluster {
+	t.Helper()
+	acquireClusterSlot(t)
 	load := loadWorkload(t, "faults/short-delays")
 	layout := load.Topology
 	layout.Sites, layout.Weights, layout.RoundTrips = layout.Sites[:siteCount], layout.Weights[:siteCount], layout.RoundTrips[:siteCount]

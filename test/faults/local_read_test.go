@@ -10,6 +10,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 const localReadKey = "{local}counter"
@@ -70,11 +72,13 @@ func (c *testCluster) waitForLocalReads(writerSite, readerSite string) {
 	}
 }
 
-// A write at tokyo commits through mumbai long before it has reached singapore.
+// A write commits long before it has reached the reader, whose weight makes the scheme favor its reads.
 func TestLocalReadsAtDistantSiteSeeAcknowledgedWrites(t *testing.T) {
-	const writerSite, readerSite = "tokyo", "singapore"
-	c := startCluster(t, 3, localcluster.Options{MaxClockError: new(5 * time.Millisecond), Scheme: "advance-close"})
-	c.ApplyFault("scale-rtt", "20", readerSite)
+	const writerSite, readerSite = "site0", "site2"
+	acquireClusterSlot(t)
+	layout := clustertest.NewTopology(3, 200*time.Millisecond)
+	layout.RoundTrips[0][1], layout.RoundTrips[1][0], layout.Weights[2] = 10*time.Millisecond, 10*time.Millisecond, 1000*layout.Weights[2]
+	c := startWorkloadCluster(t, &workload.Workload{Topology: layout}, localcluster.Options{MaxClockError: new(5 * time.Millisecond), Scheme: "advance-close"})
 	c.waitForLocalReads(writerSite, readerSite)
 
 	writer, reader := c.connectClient(writerSite), c.connectClient(readerSite)

@@ -293,7 +293,11 @@ func (c *connection) submitTransaction() error {
 	if err != nil {
 		return err
 	}
-	operation, err := c.transaction.commands.Compile(watches)
+	compile := (*command.Transaction).Compile
+	if c.server.options.Cluster.MaxClockError != 0 { // With a barrier, a read whose keys change takes two round trips.
+		compile = (*command.Transaction).CompileAsRead
+	}
+	operation, err := compile(c.transaction.commands, watches)
 	if err == nil && c.transaction.hasFailedWatch(operation.Slot) {
 		return errEarlierWatch
 	}
