@@ -1,5 +1,5 @@
 // Package clockcheck decides whether a node trusts its wall clock to be within max_clock_error, and provides
-// the bounds of the true time for local reads. docs/local-read-safety.md states what it cannot detect.
+// the bounds of the true time for local reads. docs/local-reads.md states what it cannot detect.
 package clockcheck
 
 import (
