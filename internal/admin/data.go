@@ -85,7 +85,7 @@ type RowRead struct {
 	// Survivor, unless nil, is read without a quorum. Otherwise the snapshot has every write that was
 	// acknowledged before the request.
 	Survivor *ReplicaName `json:"survivor,omitempty"`
-	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix.
+	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix. The pages of a collection then directly precede its record.
 	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
 	Prefix     []byte `json:"prefix,omitempty"`
 	// IsRefundsOnly omits all rows but the keys with refunds.

@@ -23,8 +23,8 @@ const maxConcurrentChecks = 8
 type storedBackup struct {
 	*Manifest
 	directory string
-	// checkFiles marks the slots that have a row, and those in which a key has a refund.
-	hasRows, hasRefunds [slotmap.SlotCount]bool
+	// checkFiles marks the slots that have a row, those in which a key has a refund, and the first slot of each file with pages.
+	hasRows, hasRefunds, hasPages [slotmap.SlotCount]bool
 }
 
 // scanFile visits the rows of one of the backup's files.
@@ -90,6 +90,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 	var found part
 	found.Header, err = scanPart(file, func(row rowformat.Row) error {
 		b.hasRows[row.GetSlot()] = true // No two files share a slot.
+		b.hasPages[listed.FirstSlot] = b.hasPages[listed.FirstSlot] || row.StorageKey[0] == rowformat.RowPage
 		if found.countRow(row); row.HasRefunds() {
 			b.hasRefunds[row.GetSlot()] = true
 		}

@@ -121,13 +121,10 @@ func (e *export) writeKeys(received part, file *os.File, dueCounters map[string]
 		buffer = buffer[:0]
 		return err
 	}
-	_, err := scanPart(file, func(row rowformat.Row) error {
-		if row.HasRefunds() != hasRefunds {
+	isSelected := func(row rowformat.Row) bool { return row.HasRefunds() == hasRefunds }
+	err := scanPartKeys(file, isSelected, func(key rowformat.Key, _ rowformat.Row) error {
+		if isObsolete(key, received.ClockMilliseconds) && !dueCounters[string(key.Name)] {
 			return nil
-		}
-		key, err := row.DecodeKey()
-		if err != nil || isObsolete(key, received.ClockMilliseconds) && !dueCounters[string(key.Name)] {
-			return err
 		}
 		lineCount++
 		if buffer = appendLine(buffer, key); len(buffer) >= exportBufferSize {

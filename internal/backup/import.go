@@ -142,7 +142,14 @@ func runImport(ctx context.Context, options ImportOptions, source Source) (Impor
 
 // writeSource stores the keys of plan, and then checks the source and the cluster.
 func writeSource(ctx context.Context, c *cluster, options ImportOptions, source Source, plan *importPlan, j *job, isResumed bool) error {
-	if err := plan.newLoad(c, j, options.Overwrites).writeAllRows(ctx); errors.Is(err, errKeysKept) {
+	var built builtCollections
+	defer func() { _ = built.closeFiles() }()
+	if plan.hasCollections {
+		if err := built.buildRows(plan.rows, j); err != nil {
+			return err
+		}
+	}
+	if err := plan.newLoad(c, j, &built, options.Overwrites).writeAllRows(ctx); errors.Is(err, errKeysKept) {
 		return reportKeptKeys(ctx, c, options, plan, j)
 	} else if err != nil {
 		return fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)

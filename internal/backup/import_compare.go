@@ -46,13 +46,10 @@ type partComparison struct {
 // comparePart compares a part, which was read before latestMilliseconds.
 func (c *comparison) comparePart(received part, file io.ReaderAt, latestMilliseconds int64) error {
 	p := partComparison{map[uint64]keySummary{}, map[uint64][]appliedRefund{}, max(latestMilliseconds, received.ClockMilliseconds), c.plan}
-	_, err := scanPart(file, func(row rowformat.Row) error {
-		key, err := row.DecodeKey()
-		if hash := xxhash.Sum64(key.Name); c.plan.names.hasHash(hash) {
-			integer, isInteger := key.GetInteger()
-			p.stored[hash] = keySummary{key.HashContent(), key.DeadlineMilliseconds, integer, isInteger, uint8(len(key.Refunds))}
-		}
-		return err
+	err := scanPartKeys(file, c.plan.hasKey, func(key rowformat.Key, _ rowformat.Row) error {
+		integer, isInteger := key.GetInteger()
+		p.stored[xxhash.Sum64(key.Name)] = keySummary{key.HashContent(), key.DeadlineMilliseconds, integer, isInteger, uint8(len(key.Refunds))}
+		return nil
 	})
 	compareKey := func(key rowformat.Key) {
 		_, isStored := p.stored[xxhash.Sum64(key.Name)]

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// maxLineBytes exceeds the line of the largest key, with every byte escaped.
+	// maxLineBytes exceeds the line of the largest string, with every byte escaped.
 	maxLineBytes = 8 << 20
+	// maxCollectionLineBytes replaces maxLineBytes for a line whose members start within that limit.
+	maxCollectionLineBytes = 1 << 30
 	// maxLeadingRejections is the number of lines that are listed of a file without any valid line.
 	maxLeadingRejections = 10
 )
@@ -113,12 +115,20 @@ func (s *fileSource) readEntries(ctx context.Context, c *cluster, sink *importSi
 	return errors.Join(err, s.checkUnchanged(ctx, c, sink.rows))
 }
 
-// readLine returns the next line without its ending, or skips one that exceeds the reader's buffer.
+// readLine returns the next line without its ending, or skips one that exceeds its limit.
 func readLine(reader *bufio.Reader) (text []byte, isTooLong bool, err error) {
 	text, isTooLong, err = reader.ReadLine()
-	for hasMore := isTooLong; hasMore && err == nil; {
-		if _, hasMore, err = reader.ReadLine(); errors.Is(err, io.EOF) {
-			return nil, true, nil
+	hasMore := isTooLong
+	if hasMore {
+		text, isTooLong = bytes.Clone(text), !bytes.Contains(text, []byte(`"members"`))
+	}
+	for hasMore && err == nil {
+		var rest []byte
+		if rest, hasMore, err = reader.ReadLine(); errors.Is(err, io.EOF) {
+			return text, isTooLong, nil
+		}
+		if isTooLong = isTooLong || len(text)+len(rest) > maxCollectionLineBytes; !isTooLong {
+			text = append(text, rest...)
 		}
 	}
 	return text, isTooLong, err
@@ -135,7 +145,7 @@ func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
 	case err != nil:
 		return fmt.Errorf("line %d: %w", lineNumber, err)
 	case isTooLong:
-		err = fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)
+		err = fmt.Errorf("the line exceeds the limit of %d bytes, or %d for a collection", maxLineBytes, maxCollectionLineBytes)
 	case len(bytes.TrimSpace(text)) == 0:
 		return nil
 	default:

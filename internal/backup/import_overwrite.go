@@ -18,14 +18,15 @@ import (
 // It adds those that are as t.previous stored them to t.plan.replaceableContents instead.
 func (t *targetCheck) listDifferingKeys(received part, file io.ReaderAt) error {
 	type existingKey struct {
-		contentHash            uint64
-		hasRefunds, isImported bool
+		// recordHash is that of a collection with its descriptor instead of its members.
+		contentHash, recordHash uint64
+		hasRefunds, isImported  bool
 	}
 	existingKeys := map[order.KeyHash]existingKey{}
-	_, err := scanPart(file, func(row rowformat.Row) error {
-		key, err := row.DecodeKey()
-		if t.plan.names.hasName(key.Name) && !isObsolete(key, received.ClockMilliseconds) && !t.mayHaveImportedRefund(key) {
-			existingKeys[order.HashKey(key.Name)] = existingKey{key.HashContent(), row.HasRefunds(), t.previous != nil && t.previous.hasStored(key)}
+	err := scanPartKeys(file, t.plan.hasKey, func(key rowformat.Key, row rowformat.Row) error {
+		record, err := row.DecodeKey()
+		if !isObsolete(key, received.ClockMilliseconds) && !t.mayHaveImportedRefund(key) {
+			existingKeys[order.HashKey(key.Name)] = existingKey{key.HashContent(), record.HashContent(), row.HasRefunds(), t.previous != nil && t.previous.hasStored(key)}
 		}
 		return err
 	})
@@ -36,9 +37,12 @@ func (t *targetCheck) listDifferingKeys(received part, file io.ReaderAt) error {
 		nameHash := order.HashKey(key.Name)
 		switch existing, exists := existingKeys[nameHash]; {
 		case !exists || existing.contentHash == key.HashContent() && existing.hasRefunds == row.HasRefunds():
+			if exists && row.IsCollection() { // Execution cannot compare members.
+				t.plan.replaceableContents[nameHash] = existing.recordHash
+			}
 			return nil
 		case existing.isImported:
-			t.plan.replaceableContents[nameHash] = existing.contentHash
+			t.plan.replaceableContents[nameHash] = existing.recordHash
 			return nil
 		}
 		t.differingCount++

@@ -55,8 +55,11 @@ type importPlan struct {
 	// replaceableContents has the Key.HashContent of each differing key that an unfinished import of the source has stored.
 	replaceableContents map[order.KeyHash]uint64
 	// hasRefunds means that a key has a deadline and a refund.
-	hasRefunds bool
+	hasRefunds     bool
+	hasCollections bool
 }
+
+func (p *importPlan) hasKey(row rowformat.Row) bool { return p.names.hasName(row.GetKeyName()) }
 
 func planImport(rows *spool) (*importPlan, error) {
 	p := &importPlan{
@@ -71,6 +74,7 @@ func planImport(rows *spool) (*importPlan, error) {
 		err := rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
 			p.parts[segment].countRow(row)
 			p.slots.AddSlot(row.GetSlot())
+			p.hasCollections = p.hasCollections || row.IsCollection()
 			if _, isInteger := key.GetInteger(); isInteger || row.HasRefunds() {
 				p.counterSlots.AddSlot(row.GetSlot())
 			}
@@ -127,17 +131,27 @@ func (p *importPlan) classifyCounters(segment int, counters map[string]int64) er
 }
 
 // newLoad writes a key that had expired at the job's start as a deletion, unless it is a counter.
-func (p *importPlan) newLoad(c *cluster, j *job, overwrites bool) *load {
+func (p *importPlan) newLoad(c *cluster, j *job, built *builtCollections, overwrites bool) *load {
 	scanPart := func(segment int, visit func(rowformat.Row) error) error {
+		if err := built.records.scanSegment(segment, visit); err != nil {
+			return err
+		}
 		return p.rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
-			if isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
+			if isBuiltCollection(key, j) {
+				return nil
+			}
+			if row.IsCollection() || isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
 				row.Value = nil
 			}
 			return visit(row)
 		})
 	}
+	var pageScans []partScan
+	if p.hasCollections {
+		pageScans = []partScan{built.stagingRows.scanSegment, built.pages.scanSegment}
+	}
 	return &load{
-		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, counters: p.counters,
+		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, pageScans: pageScans, counters: p.counters,
 		stopsAfterKeptKey: true, keepsDifferingKeys: !overwrites, replaceableContents: p.replaceableContents,
 		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
 	}

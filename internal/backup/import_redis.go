@@ -160,7 +160,7 @@ type secondScan struct {
 }
 
 func (s *secondScan) computeFingerprint(key rowformat.Key) keyFingerprint {
-	hashes := [...]uint64{maphash.Bytes(s.seed, key.Name), maphash.Bytes(s.seed, key.Value)}
+	hashes := [...]uint64{maphash.Bytes(s.seed, key.Name), maphash.Bytes(s.seed, key.Value), uint64(key.Type)}
 	return keyFingerprint{maphash.Comparable(s.seed, hashes), key.DeadlineMilliseconds}
 }
 

@@ -219,7 +219,9 @@ func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead, check
 }
 
 func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
-	_, err := scanPart(file, func(row rowformat.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
+	err := scanPartKeys(file, rowformat.Row.IsKey, func(key rowformat.Key, row rowformat.Row) error {
+		return t.checkRow(key, row, received.ClockMilliseconds)
+	})
 	if err == nil && t.listsDifferingKeys {
 		err = t.listDifferingKeys(received, file)
 	}
@@ -229,12 +231,11 @@ func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
 	return t.comparison.comparePart(received, file, t.cluster.getLatestTime().UnixMilli())
 }
 
-func (t *targetCheck) checkRow(row rowformat.Row, nowMilliseconds int64) error {
-	key, err := row.DecodeKey()
+func (t *targetCheck) checkRow(key rowformat.Key, row rowformat.Row, nowMilliseconds int64) error {
 	isReplaced := t.plan.names.hasName(key.Name)
 	switch {
-	case err != nil || isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted:
-		return err
+	case isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted:
+		return nil
 	case isReplaced && row.HasRefunds():
 		return t.addConflict(key.Name, errors.New("it has a pending refund, and the import would replace it"))
 	case t.isStarted: // The stale keys were handled when the job began.

@@ -30,6 +30,8 @@ type jsonLine struct {
 	KeyBase64   []byte       `json:"key_base64"`
 	Value       *string      `json:"value"`
 	ValueBase64 []byte       `json:"value_base64"`
+	Type        *string      `json:"type"`
+	Members     []jsonMember `json:"members"`
 	Deadline    *jsonInteger `json:"expires_at_ms"`
 	Refunds     []jsonRefund `json:"on_expire"`
 	Checksum    *string      `json:"crc32c"`
@@ -73,6 +75,9 @@ func appendKeyChecksum(buffer []byte, key rowformat.Key) []byte {
 			appendField(nil, int64(index))
 		}
 	}
+	if key.Type != rowformat.TypeString {
+		appendField([]byte(key.Type.String()), 0)
+	}
 	var checksum [crc32.Size]byte
 	binary.BigEndian.PutUint32(checksum[:], crc32.Checksum(buffer[start:], diskfile.ChecksumTable))
 	return hex.AppendEncode(buffer[:start], checksum[:])
@@ -81,7 +86,11 @@ func appendKeyChecksum(buffer []byte, key rowformat.Key) []byte {
 // appendLine appends the jsonLine of key, and a line feed.
 func appendLine(buffer []byte, key rowformat.Key) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", key.Name)
-	buffer = appendBytesField(append(buffer, ','), "value", key.Value)
+	if buffer = append(buffer, ','); key.Type == rowformat.TypeString {
+		buffer = appendBytesField(buffer, "value", key.Value)
+	} else {
+		buffer = appendMembers(buffer, key)
+	}
 	if key.DeadlineMilliseconds != 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"expires_at_ms":`...), key.DeadlineMilliseconds, 10)
 	}
@@ -117,7 +126,7 @@ func parseLine(text []byte) (key rowformat.Key, err error) {
 	if key.Name, err = selectBytesField("key", line.Key, line.KeyBase64); err != nil {
 		return key, err
 	}
-	if key.Value, err = selectBytesField("value", line.Value, line.ValueBase64); err != nil {
+	if key.Type, key.Value, err = line.parseContent(); err != nil {
 		return key, err
 	}
 	if line.Deadline != nil {
@@ -170,8 +179,10 @@ func describeJSONError(err error) error {
 	}
 	field := semantic.JSONPointer.LastToken()
 	switch {
+	case strings.HasPrefix(string(semantic.JSONPointer)+"/", "/members/"):
+		return fmt.Errorf("%.64q is invalid; members must be an array of objects with the strings member or member_base64, and value, value_base64 or score", semantic.JSONPointer)
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("unknown field %.64q; the fields are key, key_base64, value, value_base64, expires_at_ms, on_expire and crc32c", field)
+		return fmt.Errorf("unknown field %.64q; the fields are key, key_base64, value, value_base64, type, members, expires_at_ms, on_expire and crc32c", field)
 	case field == "":
 		return errors.New("the line is not a JSON object")
 	case field == "expires_at_ms" || field == "amount":

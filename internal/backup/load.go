@@ -30,14 +30,19 @@ var errJobExpired = fmt.Errorf("it began more than %v ago, so the tokens that pr
 
 var errKeysKept = errors.New("the cluster has kept keys that clients wrote")
 
-// load writes the rows of a restore or an import, each at most once in all runs of its job. Pass 0 has the rows without
-// refunds, so that those counters exist before anything can be refunded to them.
+// partScan visits the rows of the part with index, which must be the same in every run of a job.
+type partScan func(index int, visit func(rowformat.Row) error) error
+
+// load writes the rows of a restore or an import, each at most once in all runs of its job. The first pass of scanPart has the
+// rows without refunds, so that those counters exist before anything can be refunded to them.
 type load struct {
-	cluster *cluster
-	mode    command.RowMode
-	parts   []part
-	// scanPart visits the rows of parts[index], which must be the same in every run of the job.
-	scanPart func(index int, visit func(rowformat.Row) error) error
+	cluster  *cluster
+	mode     command.RowMode
+	parts    []part
+	scanPart partScan
+	// Each of pageScans is one pass before those of scanPart, so that no record precedes its pages. Every replica
+	// executes them in that order, since all writes of a slot declare its fence row.
+	pageScans []partScan
 	// counters is empty in a restore, which pauses the sweep instead.
 	counters counterPlan
 	// keepsDifferingKeys and replaceableContents form the chunks' command.RowConditions.
@@ -58,7 +63,7 @@ func (l *load) writeAllRows(ctx context.Context) (err error) {
 		ctx, cancel = context.WithDeadlineCause(ctx, l.job.expiryTime, errJobExpired)
 		defer cancel()
 	}
-	for pass := range l.counters.getLastPass() + 1 {
+	for pass := range len(l.pageScans) + l.counters.getLastPass() + 1 {
 		if pass == len(l.job.Progress.WrittenParts) {
 			l.job.Progress.WrittenParts = append(l.job.Progress.WrittenParts, nil)
 		}
@@ -105,8 +110,12 @@ func (l *load) writeParts(ctx context.Context, pass int) error {
 	readers, readContext := errgroup.WithContext(u.ctx)
 	readers.SetLimit(min(2*l.cluster.target.PartitionCount, maxConcurrentParts))
 	for _, index := range getInterleavedOrder(len(l.parts)) {
-		switch keyCount := l.counters.countPassKeys(l.parts[index], pass); {
-		case pass > 0 && keyCount == 0 || readContext.Err() != nil:
+		keyPass, keyCount := pass-len(l.pageScans), int64(0)
+		if keyPass >= 0 {
+			keyCount = l.counters.countPassKeys(l.parts[index], keyPass)
+		}
+		switch {
+		case keyPass > 0 && keyCount == 0 || readContext.Err() != nil:
 		case !slices.Contains(writtenSlots, l.parts[index].FirstSlot):
 			readers.Go(func() error { return l.writePart(u, index, pass) })
 		default:
@@ -115,6 +124,18 @@ func (l *load) writeParts(ctx context.Context, pass int) error {
 	}
 	readErr := readers.Wait()
 	return cmp.Or(u.Wait(), readErr, ctx.Err())
+}
+
+func (l *load) scanPass(index, pass int, visit func(rowformat.Row) error) error {
+	if pass < len(l.pageScans) {
+		return l.pageScans[pass](index, visit)
+	}
+	return l.scanPart(index, func(row rowformat.Row) error {
+		if l.counters.selectPass(row) != pass-len(l.pageScans) {
+			return nil
+		}
+		return visit(row)
+	})
 }
 
 // writePart starts the chunks of a part. The last one to be written records the part as finished.
@@ -143,11 +164,8 @@ func (l *load) writePart(u *uploader, index int, pass int) error {
 			finishStep()
 		})
 	}
-	err := l.scanPart(index, func(row rowformat.Row) error {
-		if l.counters.selectPass(row) != pass {
-			return nil
-		}
-		if len(l.replaceableContents) > 0 {
+	err := l.scanPass(index, pass, func(row rowformat.Row) error {
+		if len(l.replaceableContents) > 0 && row.StorageKey[0] == rowformat.RowRecord {
 			nameHash := order.HashKey(row.GetKeyName())
 			if contentHash, isReplaceable := l.replaceableContents[nameHash]; isReplaceable {
 				builder.AddReplaceableKey(command.ReplaceableKey{NameHash: nameHash, ContentHash: contentHash})

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -65,40 +67,53 @@ func (s *redisServer) readKeys(ctx context.Context, names []string, sink entrySi
 			accepted, byteCount = append(accepted, name), byteCount+int(size)
 		}
 		if err == nil && byteCount >= maxRedisFetchBytes {
-			err = s.fetchStrings(ctx, accepted, sink)
+			err = s.fetchValues(ctx, rowformat.TypeString, accepted, sink)
 			accepted, byteCount = accepted[:0], 0
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return cmp.Or(s.fetchStrings(ctx, accepted, sink), s.rejectOtherTypes(ctx, otherTypes, sink))
+	return cmp.Or(s.fetchValues(ctx, rowformat.TypeString, accepted, sink), s.readOtherTypes(ctx, otherTypes, sink))
 }
 
-func (s *redisServer) rejectOtherTypes(ctx context.Context, names []string, sink entrySink) error {
+func (s *redisServer) readOtherTypes(ctx context.Context, names []string, sink entrySink) error {
 	pipeline := s.Pipeline()
 	for _, name := range names {
 		pipeline.Type(ctx, name)
 	}
 	types, err := pipeline.Exec(ctx)
+	var namesByType [rowformat.TypeCount][]string
 	for index := 0; index < len(names) && err == nil; index++ {
-		err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; Onetrip stores only strings", types[index].(*redis.StatusCmd).Val()))
+		typeName := types[index].(*redis.StatusCmd).Val()
+		if valueType := rowformat.ParseValueType(typeName); isImportableType(valueType) {
+			namesByType[valueType] = append(namesByType[valueType], names[index])
+		} else if typeName != "none" {
+			err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; import takes string, list, hash, set and zset", typeName))
+		}
+	}
+	for valueType := range rowformat.TypeCount {
+		for batch := range slices.Chunk(namesByType[valueType], redisCollectionCount) {
+			if err == nil {
+				err = s.fetchValues(ctx, valueType, batch, sink)
+			}
+		}
 	}
 	return err
 }
 
-// fetchStrings passes to sink the values and deadlines of those keys that still exist. It adds a remaining time to
+// fetchValues passes to sink the values and deadlines of those keys that still exist. It adds a remaining time to
 // a later reading of the server's clock, so that no deadline is early.
-func (s *redisServer) fetchStrings(ctx context.Context, names []string, sink entrySink) error {
+func (s *redisServer) fetchValues(ctx context.Context, valueType rowformat.ValueType, names []string, sink entrySink) error {
 	const deadlineAbsent, deadlinePersistent = -2, -1
 	deadlineCommand := "PEXPIRETIME"
 	if s.hasRelativeDeadlines() {
 		deadlineCommand = "PTTL"
 	}
 	pipeline := s.Pipeline()
-	values, deadlines := make([]*redis.StringCmd, len(names)), make([]*redis.Cmd, len(names))
+	values, deadlines := make([]func() ([]byte, error), len(names)), make([]*redis.Cmd, len(names))
 	for index, name := range names {
-		values[index], deadlines[index] = pipeline.Get(ctx, name), pipeline.Do(ctx, deadlineCommand, name)
+		values[index], deadlines[index] = s.requestValue(ctx, pipeline, valueType, name), pipeline.Do(ctx, deadlineCommand, name)
 	}
 	baseTime := redis.NewTimeCmdResult(time.UnixMilli(0), nil)
 	if s.hasRelativeDeadlines() {
@@ -106,19 +121,24 @@ func (s *redisServer) fetchStrings(ctx context.Context, names []string, sink ent
 	}
 	_, _ = pipeline.Exec(ctx) // Each command has its own error.
 	for index, name := range names {
-		value, err := values[index].Bytes()
+		value, err := values[index]()
 		deadline, deadlineErr := deadlines[index].Int64()
 		if errors.Is(err, redis.Nil) || deadline == deadlineAbsent {
 			continue
 		}
+		var reason error
+		if errors.Is(err, collection.ErrTooLarge) || errors.Is(err, errFieldDeadline) {
+			reason, err = err, nil
+		}
 		if err = cmp.Or(err, deadlineErr, baseTime.Err()); err != nil {
 			return fmt.Errorf("%s: %w", formatKeyLocation(name), err)
 		}
-		key := rowformat.Key{Name: []byte(name), Value: value}
+		key := rowformat.Key{Name: []byte(name), Type: valueType, Value: value}
 		if deadline != deadlinePersistent {
 			key.DeadlineMilliseconds = baseTime.Val().UnixMilli() + deadline
 		}
-		if row, reason := rowformat.EncodeKey(key); reason != nil {
+		row, err := rowformat.EncodeKey(key)
+		if reason = cmp.Or(reason, err); reason != nil {
 			err = sink.rejectEntry(formatKeyLocation(name), reason)
 		} else {
 			err = sink.addKey(key, row)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -214,11 +215,34 @@ func (r *restoreRun) newLoad() *load {
 	for _, listed := range r.Files {
 		l.parts = append(l.parts, listed.part)
 	}
+	mask := r.job.getGenerationNonce()
 	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
-		return r.scanFile(r.Files[index], func(row rowformat.Row) error { return visit(row.DelayLegacyDeadline(delayMilliseconds)) })
+		return r.scanFile(r.Files[index], func(row rowformat.Row) error {
+			// The write of a record creates the garbage row of a live collection.
+			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {
+				return nil
+			}
+			return visit(maskGeneration(row.DelayLegacyDeadline(delayMilliseconds), mask))
+		})
+	}
+	if slices.Contains(r.hasPages[:], true) {
+		l.pageScans = []partScan{r.scanPages}
 	}
 	return l
+}
+
+func (r *restoreRun) scanPages(index int, visit func(rowformat.Row) error) error {
+	if !r.hasPages[r.Files[index].FirstSlot] {
+		return nil
+	}
+	mask := r.job.getGenerationNonce()
+	return r.scanFile(r.Files[index], func(row rowformat.Row) error {
+		if row.StorageKey[0] != rowformat.RowPage {
+			return nil
+		}
+		return visit(maskGeneration(row, mask))
+	})
 }
 
 // computeDeadlineDelay returns the milliseconds by which a restore delays the deadlines in a file of release 358d835, so that

@@ -16,6 +16,8 @@ type trackedCollection struct {
 	descriptor []byte
 	// storedGarbageKey is the storage key of its garbage row in the State, or nil.
 	storedGarbageKey []byte
+	// isStaged means that this row, if it exists, is from before the collection had a record.
+	isStaged bool
 	// buffer backs descriptor after saveHandle.
 	buffer []byte
 }
@@ -55,7 +57,7 @@ func (t *trackedCollection) updateGarbageRow(state State) {
 		garbageKey = t.buildGarbageKey(summary)
 		state.Set(garbageKey, rowformat.EncodeGarbage(rowformat.Garbage{Type: t.valueType, Descriptor: t.descriptor}))
 	case summary.HasGarbage():
-		if garbageKey = t.buildGarbageKey(summary); !bytes.Equal(garbageKey, t.storedGarbageKey) {
+		if garbageKey = t.buildGarbageKey(summary); t.isStaged || !bytes.Equal(garbageKey, t.storedGarbageKey) {
 			state.Set(garbageKey, rowformat.EncodeGarbage(rowformat.Garbage{Type: t.valueType}))
 		}
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
@@ -36,7 +37,11 @@ func (x *executor) runPageSweep(i *registry.Instruction) {
 	var garbage rowformat.Garbage
 	copy(generation[:], i.Words[1])
 	garbageKey := rowformat.BuildGarbageKey(i.Words[0], generation)
-	if x.decodeRow(garbageKey, func(c *codec.Coder) { rowformat.SerializeGarbage(c, &garbage) }) && x.failure == nil {
+	switch isStored := x.decodeRow(garbageKey, func(c *codec.Coder) { rowformat.SerializeGarbage(c, &garbage) }); {
+	case !isStored || x.failure != nil:
+	case garbage.StagedPageCount > 0:
+		x.sweepStagedPages(garbageKey, garbage)
+	default:
 		err := x.sweepCollection(x.fetchEntry(i.Words[0]), garbageKey, garbage)
 		x.failure = cmp.Or(err, x.failure)
 	}
@@ -48,8 +53,8 @@ func (x *executor) sweepCollection(e *entry, garbageKey []byte, garbage rowforma
 	if isDeleted {
 		tracked, slotBudget = x.trackCollection(e, garbage.Type, garbage.Descriptor), deletedSweepSlots
 		tracked.storedGarbageKey = garbageKey
-	} else if tracked == nil { // A restore has not written the record yet.
-		return nil
+	} else if tracked == nil {
+		return fmt.Errorf("%w: a garbage row has neither a descriptor nor a record", ErrCorruptCollection)
 	}
 	h, err := x.openHandle(e, tracked.valueType, tracked.descriptor)
 	defer x.collections.closeHandles(0)
@@ -70,24 +75,24 @@ type GarbageSearch struct {
 
 // CollectSteps returns proposals that free pages of the collections in slots, and the garbage rows that those will
 // probably delete. index has the garbage rows to consider. A superfluous proposal has no effect.
-func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner, slots slotmap.Table) (operations []Operation, finishedKeys []string) {
+func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner, slots slotmap.Table, now order.Timestamp) (operations []Operation, finishedKeys []string) {
 	from, cost := s.nextKey, 0
 	if s.nextKey = nil; from == nil {
 		from = []byte{rowformat.RowGarbage}
 	}
 	index.Scan(from, []byte{rowformat.RowGarbage + 1}, func(garbageKey, value []byte) bool {
-		slot := rowformat.DecodeSlot(garbageKey)
-		if cost >= maxSearchCost {
+		slot, garbage := rowformat.DecodeSlot(garbageKey), rowformat.Row{StorageKey: garbageKey, Value: value}.DecodeGarbage()
+		if cost++; cost > maxSearchCost {
 			s.nextKey = bytes.Clone(garbageKey)
-		} else if slots.FindRun(slot).Version != 0 {
+		} else if slots.FindRun(slot).Version != 0 && garbage.StagingDeadline <= order.ConvertTimestamp(now) {
 			name, generation := rowformat.SplitGarbageKey(garbageKey)
-			pageCount, stepCount := estimateSweep(rows, name, value)
+			pageCount, stepCount := estimateSweep(rows, name, garbage)
 			if stepCount <= maxStepsPerCollection {
 				finishedKeys = append(finishedKeys, string(garbageKey))
 			}
 			step := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeSweepPages, Words: [][]byte{name, generation[:]}}}}
 			for range min(stepCount, maxStepsPerCollection) {
-				operations, cost = append(operations, step.buildOperation(KindWrite, slot, step.hashClientKeys())), cost+min(pageCount+1, fullStepCost)
+				operations, cost = append(operations, step.buildOperation(KindWrite, slot, step.hashClientKeys())), cost+min(pageCount, fullStepCost)
 			}
 		}
 		return s.nextKey == nil
@@ -96,13 +101,11 @@ func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner,
 }
 
 // estimateSweep returns the page count of the collection of a garbage row, and about the steps that would free all of them.
-func estimateSweep(rows RowReader, name, garbageValue []byte) (pageCount, stepCount int) {
-	var garbage rowformat.Garbage
-	rowformat.SerializeGarbage(codec.NewDecoder(garbageValue), &garbage) // The step reports a malformed row.
+func estimateSweep(rows RowReader, name []byte, garbage rowformat.Garbage) (pageCount, stepCount int) {
 	descriptor, slotBudget := garbage.Descriptor, deletedSweepSlots
-	if len(descriptor) == 0 {
+	if garbage.HasRecord() {
 		descriptor, slotBudget = readRecord(rows, rowformat.AppendRecordKey(nil, name, order.HashKey(name))).Value, liveSweepSlots
 	}
-	pageCount = int(btree.DecodeSummary(descriptor).PageCount)
+	pageCount = int(btree.DecodeSummary(descriptor).PageCount + garbage.StagedPageCount)
 	return pageCount, 1 + pageCount*typicalPageSlots/slotBudget
 }

@@ -19,7 +19,7 @@ func (e *entry) MeetsConditions(i *registry.Instruction) bool {
 		return false
 	}
 	if i.HasOption(registry.OptionIfEqual | registry.OptionIfNotEqual) {
-		return i.HasOption(registry.OptionIfEqual) == e.executor.hasEqualValue(e, i.Operand)
+		return i.HasOption(registry.OptionIfEqual) == (e.Type == rowformat.TypeString && e.executor.hasEqualValue(e, i.Operand))
 	}
 	return true
 }

@@ -199,7 +199,7 @@ func (x *executor) isDifferingKeyKept(e *entry, row rowformat.Row, conditions *R
 		return false
 	}
 	index, isListed := conditions.findReplaceableKey(e.hash)
-	return !isListed || conditions.ReplaceableKeys[index].ContentHash != rowformat.Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.Deadline.ShiftBy(x.now.unixOffset))}.HashContent()
+	return !isListed || conditions.ReplaceableKeys[index].ContentHash != rowformat.Key{Name: e.getKey(), Type: e.Type, Value: x.loadValue(e), DeadlineMilliseconds: int64(e.Deadline.ShiftBy(x.now.unixOffset))}.HashContent()
 }
 
 // dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.

@@ -120,7 +120,7 @@ func (x *executor) loadValue(e *entry) []byte {
 
 // hasEqualValue loads the value only if it is as long as operand, so the payload's size bounds the work.
 func (x *executor) hasEqualValue(e *entry, operand []byte) bool {
-	return e.HasValue && e.Type == rowformat.TypeString && e.GetLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
+	return e.HasValue && e.GetLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
 }
 
 // WriteValue replies with the value of e, or null. It loads no value that the reply would omit.

@@ -48,6 +48,9 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 	for row := range iterateRows(i, true) {
 		row = row.ShiftTimes(rowOffset)
 		e := x.fetchEntry(row.StorageKey[rowformat.RecordPrefixBytes:])
+		if mode != RowModeCopy && mode != RowModeDeleteEqual {
+			x.adoptPages(e, row)
+		}
 		if mode == RowModeInsert && e.HasValue || mode == RowModeKeepRefunds && len(e.Refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
 			x.isDifferingKeyKept(e, row, &conditions) {
 			keptCount++
@@ -92,7 +95,7 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 // hasContent reports whether e has the value and the deadline of the record in row.
 func (x *executor) hasContent(e *entry, row rowformat.Row) bool {
 	var expected rowformat.Record
-	return expected.DecodeRecord(row.Value) == nil && e.Deadline == expected.Deadline && x.hasEqualValue(e, expected.Value)
+	return expected.DecodeRecord(row.Value) == nil && e.Type == expected.Type && e.Deadline == expected.Deadline && x.hasEqualValue(e, expected.Value)
 }
 
 // isBehindHorizon reports whether row is a horizon that a sweep has already advanced further.

@@ -61,9 +61,8 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, rowLimit)...)
 		if p.GetStatus().Configuration.IsRestoring() { // A restore resumes from its tokens, however old they are.
 			operations = slices.DeleteFunc(operations, command.IsTokenSweep)
-		} else {
-			operations = append(operations, p.options.Machine.CollectGarbage()...)
 		}
+		operations = append(operations, p.options.Machine.CollectGarbage()...)
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		} else if status.IsCoordinator {

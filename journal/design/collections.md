@@ -13,7 +13,7 @@ The target was that changing one member, or reading its rank, costs at most thre
 **It is met in rows and bytes, and in time when the store holds equally much data. It is missed in time against a single collection of a thousand,
 which fits in the processor's cache: the ratio is then up to 5.3.**
 
-`command/collection` and its `btree` are built. No command uses them yet. The sections from "Rows to add" on are a design, and are untested.
+The sections from "Rows to add" on are the first design of the integration. [collection-rows.md](collection-rows.md) has what was built, and why it differs.
 
 ## Options
 

@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -174,6 +175,11 @@ func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot
 			row = row.OmitEndedRefunds(snapshot, now.Earliest)
 		}
 		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
+			if read.IsKeysOnly && row.IsCollection() {
+				if err = streamPages(ctx, snapshot, row, writer, &pacer); err != nil {
+					return false
+				}
+			}
 			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).AdvanceProvisionalStarts(measureAge).ConvertToUnixTime(unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
 		}
 		if err == nil {
@@ -185,4 +191,19 @@ func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot
 		return err
 	}
 	return writer.Close()
+}
+
+// streamPages writes the pages of the collection in record.
+func streamPages(ctx context.Context, snapshot rowformat.RowScanner, record rowformat.Row, writer *rowstream.Writer, pacer *pacing.ScanPacer) error {
+	key, err := record.DecodeKey()
+	if summary := btree.DecodeSummary(key.Value); err == nil && summary.PageCount > 0 {
+		from := rowformat.BuildPageKey(record.GetSlot(), summary.Generation.EncodeBytes(), 0)
+		to := rowformat.BuildPageKey(record.GetSlot(), summary.Generation.EncodeBytes(), summary.LastNumber+1)
+		snapshot.Scan(from[:], to[:], func(storageKey, value []byte) bool {
+			page := rowformat.Row{StorageKey: storageKey, Value: value}
+			err = cmp.Or(writer.WriteRow(page), pacer.ChargeRow(ctx, page.GetSize()))
+			return err == nil
+		})
+	}
+	return err
 }

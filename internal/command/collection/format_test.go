@@ -52,7 +52,7 @@ func TestRowsMatchGoldenBytes(t *testing.T) {
 }
 
 func TestRowsOfLargeCollectionsMatchGoldenDigests(t *testing.T) {
-	expectedDigests := map[string]string{"sorted set": "3dbc31250077215e", "list": "b3c642427a43f171", "hash": "475b20551cda94d2", "set": "995ee9d192258388"}
+	expectedDigests := map[string]string{"sorted set": "4a039c065778efaa", "list": "ca414356274cdafc", "hash": "c2f9ed22379fa955", "set": "7fded51382b79e6b"}
 	for _, example := range createExamples(t) {
 		if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(example.store.formatRows()))); digest != expectedDigests[example.name] {
 			t.Errorf("the rows of the %s have digest %s; expected %s", example.name, digest, expectedDigests[example.name])

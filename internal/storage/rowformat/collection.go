@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -61,6 +62,19 @@ func BuildPageKey(slot uint16, generation Generation, number uint64) (key PageKe
 	return key
 }
 
+// GetNumber returns the page number.
+func (k PageKey) GetNumber() uint64 {
+	return binary.BigEndian.Uint64(k[len(k)-8:]) & (1<<(8*pageNumberBytes) - 1)
+}
+
+// MaskKeyNonce returns a copy of the storage key of a page or a garbage row, with the nonce of its generation XORed with mask.
+func MaskKeyNonce(storageKey []byte, mask uint64) []byte {
+	masked := slices.Clone(storageKey)
+	nonce := masked[generationPrefixBytes-8:]
+	binary.BigEndian.PutUint64(nonce, binary.BigEndian.Uint64(nonce)^mask)
+	return masked
+}
+
 // BuildGarbageKey returns the storage key of the garbage row of the collection whose latest key is name.
 func BuildGarbageKey(name []byte, generation Generation) []byte {
 	return slices.Concat(AppendSlotPrefix(nil, RowGarbage, slotmap.GetSlot(name)), generation[:], name)
@@ -77,8 +91,31 @@ func IsCollectionKind(kind byte) bool { return kind == RowPage || kind == RowGar
 // Garbage is the value of a garbage row.
 type Garbage struct {
 	Type ValueType
-	// Descriptor is that of a deleted collection. It is empty while the collection has a record.
+	// Descriptor is that of a deleted collection.
 	Descriptor []byte
+	// StagedPageCount is the highest number of the pages that an import writes before their record.
+	// The sweep deletes them if that has not arrived by StagingDeadline.
+	StagedPageCount uint64
+	StagingDeadline order.Milliseconds
+}
+
+// HasRecord reports whether the collection exists, so that its record has the descriptor.
+func (g Garbage) HasRecord() bool { return len(g.Descriptor) == 0 && g.StagedPageCount == 0 }
+
+// DecodeGarbage returns the value of a valid garbage row, and the zero value for a row of another kind.
+func (r Row) DecodeGarbage() (garbage Garbage) {
+	if r.StorageKey[0] == RowGarbage {
+		SerializeGarbage(codec.NewDecoder(r.Value), &garbage)
+	}
+	return garbage
+}
+
+// AppendGarbageOwner appends the hash of the key to which a valid garbage row belongs, and nothing for another row.
+func (r Row) AppendGarbageOwner(keys []order.KeyHash) []order.KeyHash {
+	if r.StorageKey[0] != RowGarbage {
+		return keys
+	}
+	return append(keys, order.HashKey(r.StorageKey[generationPrefixBytes:]))
 }
 
 // SerializeGarbage serializes the value of a garbage row.
@@ -86,6 +123,8 @@ func SerializeGarbage(c *codec.Coder, g *Garbage) {
 	SerializeHeader(c, "garbage row")
 	serializeCollectionType(c, &g.Type)
 	codec.Bytes(c, &g.Descriptor)
+	codec.Unsigned(c, &g.StagedPageCount)
+	codec.Signed(c, &g.StagingDeadline, 0)
 }
 
 // EncodeGarbage returns the value of a garbage row.

@@ -17,6 +17,7 @@ import (
 // Key is the content of a row that holds a client key.
 type Key struct {
 	Name, Value []byte
+	Type        ValueType
 	// DeadlineMilliseconds counts from the Unix epoch, and is zero if the key does not expire.
 	DeadlineMilliseconds int64
 	Refunds              []Refund
@@ -33,10 +34,10 @@ type Refund struct {
 // GetInteger returns the value as a refund reads it.
 func (k Key) GetInteger() (value int64, isInteger bool) { return integer.ParseCanonical(k.Value) }
 
-// HashContent identifies the name, the value and the deadline of the key. Logs and the records of imports store its results.
+// HashContent identifies the name, the type, the value and the deadline of the key. Logs and the records of imports store its results.
 func (k Key) HashContent() uint64 {
 	var buffer [24]byte
-	for index, field := range [...]uint64{xxhash.Sum64(k.Name), xxhash.Sum64(k.Value), uint64(k.DeadlineMilliseconds)} {
+	for index, field := range [...]uint64{xxhash.Sum64(k.Name), xxhash.Sum64(k.Value) + uint64(k.Type), uint64(k.DeadlineMilliseconds)} {
 		binary.LittleEndian.PutUint64(buffer[8*index:], field)
 	}
 	return xxhash.Sum64(buffer[:])
@@ -49,6 +50,11 @@ func (r Row) hasRecordFlag(flag uint8) bool {
 // IsKey reports whether the row holds a client key with a value.
 func (r Row) IsKey() bool { return r.hasRecordFlag(recordHasValue) }
 
+// IsCollection reports whether the row is the record of a collection.
+func (r Row) IsCollection() bool {
+	return r.IsKey() && codec.HasVersion(r.Value, collectionRecordVersion)
+}
+
 // HasRefunds reports whether the row holds a key with an ONEXPIRE refund.
 func (r Row) HasRefunds() bool { return r.hasRecordFlag(recordHasRefunds) }
 
@@ -59,7 +65,7 @@ func (r Row) GetKeyName() []byte { return r.StorageKey[RecordPrefixBytes:] }
 func (r Row) DecodeKey() (Key, error) {
 	var stored Record
 	err := stored.DecodeRecord(r.Value)
-	key := Key{Name: r.GetKeyName(), Value: stored.Value, DeadlineMilliseconds: int64(stored.Deadline)}
+	key := Key{Name: r.GetKeyName(), Type: stored.Type, Value: stored.Value, DeadlineMilliseconds: int64(stored.Deadline)}
 	for _, refund := range stored.Refunds {
 		key.Refunds = append(key.Refunds, Refund{Counter: refund.Counter, Amount: refund.Amount, IsBound: refund.IsBound()})
 	}
@@ -79,13 +85,17 @@ func CheckKeySize(nameSize, valueSize int) error {
 
 // EncodeKey returns a new row that holds key, or the reason why no command could have stored it.
 func EncodeKey(key Key) (Row, error) {
-	if err := CheckKeySize(len(key.Name), len(key.Value)); err != nil {
+	stringSize := 0
+	if key.Type == TypeString {
+		stringSize = len(key.Value)
+	}
+	if err := CheckKeySize(len(key.Name), stringSize); err != nil {
 		return Row{}, err
 	}
 	if len(key.Refunds) > MaxRefunds {
 		return Row{}, fmt.Errorf("the key has %d refunds; the limit is %d", len(key.Refunds), MaxRefunds)
 	}
-	stored := Record{HasValue: true, Value: key.Value, Deadline: order.Milliseconds(key.DeadlineMilliseconds)}
+	stored := Record{HasValue: true, Type: key.Type, Value: key.Value, Deadline: order.Milliseconds(key.DeadlineMilliseconds)}
 	for _, added := range key.Refunds {
 		isRepeated := slices.ContainsFunc(stored.Refunds, func(r StoredRefund) bool { return bytes.Equal(r.Counter, added.Counter) })
 		if isRepeated || len(added.Counter) > MaxKeyBytes || bytes.Equal(added.Counter, key.Name) || slotmap.GetSlot(added.Counter) != slotmap.GetSlot(key.Name) {

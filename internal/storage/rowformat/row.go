@@ -79,18 +79,21 @@ func (r Row) ConvertToUnixTime(unixOffset time.Duration) Row {
 
 // ShiftTimes returns the row with offset added to each instant. It returns a deletion or a malformed row unchanged.
 func (r Row) ShiftTimes(offset order.Milliseconds) Row {
-	if offset == 0 || IsCollectionKind(r.StorageKey[0]) {
+	if offset == 0 || r.StorageKey[0] == RowPage {
 		return r
 	}
 	var stored Record
 	var token TokenRecord
 	var horizon order.Milliseconds
+	var garbage Garbage
 	serializeRow := func(c *codec.Coder) {
 		switch r.StorageKey[0] {
 		case RowRecord:
 			serializeRecord(c, &stored)
 		case RowToken, RowCompactToken:
 			SerializeTokenRecord(c, &token)
+		case RowGarbage:
+			SerializeGarbage(c, &garbage)
 		case RowHorizon:
 			SerializeHorizon(c, &horizon)
 		}
@@ -100,7 +103,7 @@ func (r Row) ShiftTimes(offset order.Milliseconds) Row {
 		return r
 	}
 	token.TimeShift += token.CreatedAt.ShiftBy(offset) - token.CreatedAt
-	for _, instant := range [...]*order.Milliseconds{&stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon} {
+	for _, instant := range [...]*order.Milliseconds{&stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon, &garbage.StagingDeadline} {
 		*instant = instant.ShiftBy(offset)
 	}
 	serializeRow(encoder)

@@ -5,6 +5,7 @@ package btree
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
@@ -68,8 +69,12 @@ func (f *Forest) checkPageCount() {
 
 // Save writes each modified page to the store once, and appends the new descriptor to buffer, which must not alias the
 // opened one. No other method writes. A forest that was opened without pages takes unusedGeneration.
+// Any other skips a page number if it writes a page, so that equal descriptors imply equal content.
 // Open must precede any further use.
 func (f *Forest) Save(buffer []byte, unusedGeneration Generation) ([]byte, error) {
+	if f.cache.lastStoredNumber > 0 && slices.ContainsFunc(f.cache.pages, func(p *page) bool { return p.isDirty }) {
+		f.cache.lastNumber++
+	}
 	if f.checkPageCount(); f.cache.err != nil {
 		return nil, f.cache.err
 	}

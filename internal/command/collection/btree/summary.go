@@ -43,3 +43,13 @@ func DecodeSummary(descriptor []byte) (summary Summary) {
 	serializeSummary(codec.NewDecoder(descriptor), &summary)
 	return summary
 }
+
+// MaskNonce returns a copy of descriptor in which the nonce of the generation, if any, is XORed with mask.
+func MaskNonce(descriptor []byte, mask uint64) []byte {
+	var summary Summary
+	decoder, encoder := codec.NewDecoder(descriptor), codec.NewEncoder(nil)
+	serializeSummary(decoder, &summary)
+	summary.Generation.Nonce ^= mask
+	serializeSummary(encoder, &summary)
+	return append(encoder.GetBytes(), decoder.GetBytes()...)
+}
