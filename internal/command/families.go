@@ -31,7 +31,7 @@ func init() {
 		scanFamily, callFamily, newScriptFamily(), executorFamily,
 	}
 	var definitionCounts [registry.OpcodeCount]int
-	for _, family := range append(families, listCollectionFamilies()...) {
+	for _, family := range append(families, collectionFamilies...) {
 		for _, spec := range family.Commands {
 			if err := registerCommand(spec); err != nil {
 				panic(err)

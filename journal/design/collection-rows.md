@@ -41,3 +41,19 @@ A staging garbage row, written before the pages, frees them two days later if th
 
 **An export has one line for each collection.** Several lines would need rules for a missing, repeated or rejected part. The price is that the tools hold one collection in memory.
 The tool compares members, while execution compares descriptors. `HSET` of a value of equal length used to leave the descriptor equal, so that `--stale-keys delete` could have deleted a modified hash. `Save` now skips a page number.
+
+## Measurements
+
+`onetrip local` with seven sites and `redis-benchmark` shared three cores of a virtual machine whose load average was about 40. Under 0.1% was stolen during the reads. The load is closed loop, and each run
+lasts 4 to 15 s, so these are not steady-state figures. Members have 14 bytes and are chosen uniformly.
+
+| Case | Result |
+| --- | --- |
+| `ZRANK` among a thousand, from four sites | 208,000, 217,000 and 217,000 a second |
+| `ZRANK` among a million, alternating with those runs | 162,000, 170,000 and 177,000 a second |
+| `ZADD` of new members to a million, from four sites | 12,100, 14,400 and 8,900 a second, below the target of 15,000 |
+| The same with `--cache-bytes` of 32 MiB, less than the set's size | 1,750 a second, twice |
+| Import of a million members with `--speed 4`; export | 12 s; 4.7 s |
+| `SET` in the same slot before and just after `DEL` of a million members | Median 132 ms in both; maximum 148 and 162 ms |
+
+`onetrip verify` found equal digests after the runs with each cache size.

@@ -103,7 +103,7 @@ func (r Row) ShiftTimes(offset order.Milliseconds) Row {
 		return r
 	}
 	token.TimeShift += token.CreatedAt.ShiftBy(offset) - token.CreatedAt
-	for _, instant := range [...]*order.Milliseconds{&stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon, &garbage.StagingDeadline} {
+	for _, instant := range [...]*order.Milliseconds{&garbage.StagingDeadline, &stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon} {
 		*instant = instant.ShiftBy(offset)
 	}
 	serializeRow(encoder)
