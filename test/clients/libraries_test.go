@@ -42,6 +42,7 @@ func TestScriptLibraries(t *testing.T) {
 			runProgram(t, "", "python3", "python/libraries.py", module, address)
 		})
 	}
+	t.Run("asynq", func(t *testing.T) { testAsynq(t, address, remoteAddress) })
 	t.Run("scs", func(t *testing.T) { testSessionManager(t, newPlainClient(t, &redis.Options{Addr: address}), remote) })
 }
 

@@ -16,8 +16,6 @@ def check_limits(address: str) -> None:
     for scheme in ("redis", "redis+cluster"):
         storage = limits.storage.storage_from_string(f"{scheme}://{address}")
         for name, strategy in limits.strategies.STRATEGIES.items():
-            if name == "moving-window":
-                continue
             limiter = strategy(storage)
             results = [limiter.hit(limit, scheme, name) for _ in range(3)]
             assert results == [True, True, False], (scheme, name, results)
