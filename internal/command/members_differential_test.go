@@ -56,13 +56,26 @@ func (c protocolComparison) compareCommand(arguments [][]byte) {
 		return
 	}
 	if reply := c.database.runCommand(arguments); !strings.HasPrefix(reply, "-CROSSSLOT") { // A changed argument count can make an option a key.
-		c.requireEqual(arguments, reply, c.redis.runCommand(arguments))
+		c.requireEqual(arguments, reply, c.runWithoutBlocking(arguments))
 	}
+}
+
+// runWithoutBlocking runs a command in Redis, and a blocking one inside MULTI.
+func (c protocolComparison) runWithoutBlocking(arguments [][]byte) string {
+	if spec, err := command.FindSpec(arguments); err != nil || spec.Blocking == nil {
+		return c.redis.runCommand(arguments)
+	}
+	c.redis.runLine("MULTI")
+	c.redis.runCommand(arguments)
+	return strings.TrimPrefix(c.redis.runLine("EXEC"), "*1\r\n")
 }
 
 // compareWatchedCommand also compares whether the command invalidates a WATCH of key.
 func (c protocolComparison) compareWatchedCommand(key string, arguments [][]byte) {
 	if len(arguments) > 3 && registry.IsKeyword(arguments[3], "fail") { // Redis keeps the WATCH if a failed BITFIELD extends the value.
+		return
+	}
+	if command.Lookup(arguments[0]).Blocking != nil { // Its EXEC would end the WATCH.
 		return
 	}
 	c.redis.runLine("WATCH " + key)

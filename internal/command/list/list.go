@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var (
@@ -27,14 +28,20 @@ var Family = registry.Family{Commands: []*registry.Spec{
 	registry.NewSpec("linsert", 5, "write denyoom", registry.OneKey, runInsert),
 	registry.NewSpec("lrem", 4, "write", registry.OneKey, runRemove),
 	registry.NewSpec("llen", 2, "readonly fast", registry.OneKey, registry.NewCountCommand(openList)),
-	registry.NewSpec("lindex", 3, "readonly", registry.OneKey, runIndex),
-	registry.NewSpec("lrange", 4, "readonly", registry.OneKey, runRange),
+	registry.NewSpec("lindex", 3, "readonly", registry.OneKey, runIndex).MarkValueReply(),
+	registry.NewSpec("lrange", 4, "readonly", registry.OneKey, runRange).MarkValueReply(),
 	registry.NewSpec("lpos", -3, "readonly", registry.OneKey, runPosition),
-	registry.NewSpec("lpop", -2, "write fast", registry.OneKey, newPopCommand("lpop", collection.FromFirst)),
-	registry.NewSpec("rpop", -2, "write fast", registry.OneKey, newPopCommand("rpop", collection.FromLast)),
-	registry.NewSpec("lmove", 5, "write denyoom", registry.TwoKeys, runMove),
-	registry.NewSpec("rpoplpush", 3, "write denyoom", registry.TwoKeys, runPopPush),
-	registry.NewMultiPopKeys(1).NewSpec("lmpop", -4, "write", runMultiPop),
+	registry.NewSpec("lpop", -2, "write fast", registry.OneKey, newPopCommand("lpop", collection.FromFirst)).MarkValueReply(),
+	registry.NewSpec("rpop", -2, "write fast", registry.OneKey, newPopCommand("rpop", collection.FromLast)).MarkValueReply(),
+	registry.NewSpec("lmove", 5, "write denyoom", registry.TwoKeys, runMove).MarkValueReply(),
+	registry.NewSpec("rpoplpush", 3, "write denyoom", registry.TwoKeys, runPopPush).MarkValueReply(),
+	registry.NewMultiPopKeys(1).NewSpec("lmpop", -4, "write", runMultiPop).MarkValueReply(),
+
+	blockingPop.AttachTo(registry.NewSpec("blpop", -3, "write blocking", registry.KeysBeforeTimeout, newBlockingPopCommand(collection.FromFirst))),
+	blockingPop.AttachTo(registry.NewSpec("brpop", -3, "write blocking", registry.KeysBeforeTimeout, newBlockingPopCommand(collection.FromLast))),
+	blockingMove.AttachTo(registry.NewSpec("blmove", 6, "write denyoom blocking", registry.TwoKeys, runBlockingMove)),
+	blockingMove.AttachTo(registry.NewSpec("brpoplpush", 4, "write denyoom blocking", registry.TwoKeys, runBlockingPopPush)),
+	registry.NewBlockingMultiPop("blmpop", rowformat.TypeList, listEnds, runMultiPop),
 }}
 
 type push struct {

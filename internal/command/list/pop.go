@@ -61,11 +61,16 @@ func runMultiPop(tx registry.Transaction, _, keys, options [][]byte) error {
 	return popElements(tx, keys[index], list, direction, count)
 }
 
-// runMove runs LMOVE source destination LEFT|RIGHT LEFT|RIGHT.
-func runMove(tx registry.Transaction, arguments [][]byte) error {
+func parseMoveEnds(arguments [][]byte) (sourceEnd, destinationEnd collection.Direction, err error) {
 	sourceEnd, sourceErr := listEnds.ParseDirection(arguments[3])
 	destinationEnd, destinationErr := listEnds.ParseDirection(arguments[4])
-	if err := cmp.Or(sourceErr, destinationErr); err != nil {
+	return sourceEnd, destinationEnd, cmp.Or(sourceErr, destinationErr)
+}
+
+// runMove runs LMOVE source destination LEFT|RIGHT LEFT|RIGHT.
+func runMove(tx registry.Transaction, arguments [][]byte) error {
+	sourceEnd, destinationEnd, err := parseMoveEnds(arguments)
+	if err != nil {
 		return err
 	}
 	return moveElement(tx, arguments[1], arguments[2], sourceEnd, destinationEnd)

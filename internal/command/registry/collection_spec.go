@@ -22,6 +22,12 @@ func NewSpec(name string, arity int, flags string, keys KeyRange, run RunFunctio
 	return spec
 }
 
+// MarkValueReply adds TraitReturnsValues, and returns s.
+func (s *Spec) MarkValueReply() *Spec {
+	s.Traits |= TraitReturnsValues
+	return s
+}
+
 // CountedKeys describes keys that follow an argument numkeys.
 type CountedKeys struct {
 	CountIndex int

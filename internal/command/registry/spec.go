@@ -58,6 +58,8 @@ type Spec struct {
 	EstimateLength func(arguments [][]byte) int
 	// CostBytes is what each call of a slow Run counts toward the limit on the values that a transaction loads and stores.
 	CostBytes int
+	// Blocking is nil unless the command waits for a member.
+	Blocking *Blocking
 
 	// Parse replaces Run in a command that has its own Opcode.
 	Parse Parser

@@ -3,6 +3,7 @@ package sortedset
 import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var scoreEnds = registry.EndNames{First: "min", Last: "max"}
@@ -54,4 +55,17 @@ func runMultiPop(tx registry.Transaction, _, keys, options [][]byte) error {
 		reply.WriteArrayHeader(2)
 		return writeMember(member, score)
 	})
+}
+
+var blockingPop = registry.Blocking{Type: rowformat.TypeSortedSet}
+
+// newBlockingPopCommand returns the function of BZPOPMIN or BZPOPMAX key [key ...] timeout.
+func newBlockingPopCommand(direction collection.Direction) registry.RunFunction {
+	return func(tx registry.Transaction, arguments [][]byte) error {
+		set, key, err := registry.StartBlockingPop(tx, openSortedSet, arguments, 3)
+		if set == nil {
+			return err
+		}
+		return popMembers(tx, key, set, direction, 1, newMemberWriter(tx.GetReply(), true))
+	}
 }

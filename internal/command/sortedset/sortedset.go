@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var openSortedSet = registry.Transaction.OpenSortedSet
@@ -20,29 +21,32 @@ var Family = registry.Family{Commands: []*registry.Spec{
 	registry.NewSpec("zmscore", -3, "readonly fast", registry.OneKey, runMultiScore),
 	registry.NewSpec("zrank", -3, "readonly fast", registry.OneKey, newRankCommand("zrank", collection.FromFirst)),
 	registry.NewSpec("zrevrank", -3, "readonly fast", registry.OneKey, newRankCommand("zrevrank", collection.FromLast)),
-	registry.NewSpec("zrandmember", -2, "readonly", registry.OneKey, runRandomMember),
-	registry.NewSpec("zscan", -3, "readonly", registry.OneKey, runScan),
+	registry.NewSpec("zrandmember", -2, "readonly", registry.OneKey, runRandomMember).MarkValueReply(),
+	registry.NewSpec("zscan", -3, "readonly", registry.OneKey, runScan).MarkValueReply(),
 
-	registry.NewSpec("zrange", -4, "readonly", registry.OneKey, rangeQuery{isGeneric: true}.runRange),
+	registry.NewSpec("zrange", -4, "readonly", registry.OneKey, rangeQuery{isGeneric: true}.runRange).MarkValueReply(),
 	registry.NewSpec("zrangestore", -5, "write denyoom", registry.TwoKeys, rangeQuery{isGeneric: true, isStored: true}.runStore),
-	registry.NewSpec("zrevrange", -4, "readonly", registry.OneKey, rangeQuery{direction: collection.FromLast}.runRange),
-	registry.NewSpec("zrangebyscore", -4, "readonly", registry.OneKey, rangeQuery{kind: byScore}.runRange),
-	registry.NewSpec("zrevrangebyscore", -4, "readonly", registry.OneKey, rangeQuery{kind: byScore, direction: collection.FromLast}.runRange),
-	registry.NewSpec("zrangebylex", -4, "readonly", registry.OneKey, rangeQuery{kind: byMember}.runRange),
-	registry.NewSpec("zrevrangebylex", -4, "readonly", registry.OneKey, rangeQuery{kind: byMember, direction: collection.FromLast}.runRange),
+	registry.NewSpec("zrevrange", -4, "readonly", registry.OneKey, rangeQuery{direction: collection.FromLast}.runRange).MarkValueReply(),
+	registry.NewSpec("zrangebyscore", -4, "readonly", registry.OneKey, rangeQuery{kind: byScore}.runRange).MarkValueReply(),
+	registry.NewSpec("zrevrangebyscore", -4, "readonly", registry.OneKey, rangeQuery{kind: byScore, direction: collection.FromLast}.runRange).MarkValueReply(),
+	registry.NewSpec("zrangebylex", -4, "readonly", registry.OneKey, rangeQuery{kind: byMember}.runRange).MarkValueReply(),
+	registry.NewSpec("zrevrangebylex", -4, "readonly", registry.OneKey, rangeQuery{kind: byMember, direction: collection.FromLast}.runRange).MarkValueReply(),
 	registry.NewSpec("zcount", 4, "readonly fast", registry.OneKey, byScore.runCount),
 	registry.NewSpec("zlexcount", 4, "readonly fast", registry.OneKey, byMember.runCount),
 	registry.NewSpec("zremrangebyrank", 4, "write", registry.OneKey, byRank.runRemove),
 	registry.NewSpec("zremrangebyscore", 4, "write", registry.OneKey, byScore.runRemove),
 	registry.NewSpec("zremrangebylex", 4, "write", registry.OneKey, byMember.runRemove),
 
-	registry.NewSpec("zpopmin", -2, "write fast", registry.OneKey, newPopCommand(collection.FromFirst)),
-	registry.NewSpec("zpopmax", -2, "write fast", registry.OneKey, newPopCommand(collection.FromLast)),
-	registry.NewMultiPopKeys(1).NewSpec("zmpop", -4, "write", runMultiPop),
+	registry.NewSpec("zpopmin", -2, "write fast", registry.OneKey, newPopCommand(collection.FromFirst)).MarkValueReply(),
+	registry.NewSpec("zpopmax", -2, "write fast", registry.OneKey, newPopCommand(collection.FromLast)).MarkValueReply(),
+	registry.NewMultiPopKeys(1).NewSpec("zmpop", -4, "write", runMultiPop).MarkValueReply(),
+	blockingPop.AttachTo(registry.NewSpec("bzpopmin", -3, "write blocking fast", registry.KeysBeforeTimeout, newBlockingPopCommand(collection.FromFirst))),
+	blockingPop.AttachTo(registry.NewSpec("bzpopmax", -3, "write blocking fast", registry.KeysBeforeTimeout, newBlockingPopCommand(collection.FromLast))),
+	registry.NewBlockingMultiPop("bzmpop", rowformat.TypeSortedSet, scoreEnds, runMultiPop),
 
-	combination{operator: (*algebra.Query).ComputeUnion, hasWeights: true}.newSpec("zunion"),
-	combination{operator: (*algebra.Query).ComputeIntersection, hasWeights: true}.newSpec("zinter"),
-	combination{operator: (*algebra.Query).ComputeDifference}.newSpec("zdiff"),
+	combination{operator: (*algebra.Query).ComputeUnion, hasWeights: true}.newSpec("zunion").MarkValueReply(),
+	combination{operator: (*algebra.Query).ComputeIntersection, hasWeights: true}.newSpec("zinter").MarkValueReply(),
+	combination{operator: (*algebra.Query).ComputeDifference}.newSpec("zdiff").MarkValueReply(),
 	combination{operator: (*algebra.Query).ComputeUnion, hasWeights: true, isStored: true}.newSpec("zunionstore"),
 	combination{operator: (*algebra.Query).ComputeIntersection, hasWeights: true, isStored: true}.newSpec("zinterstore"),
 	combination{operator: (*algebra.Query).ComputeDifference, isStored: true}.newSpec("zdiffstore"),

@@ -25,6 +25,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -63,6 +64,8 @@ type Options struct {
 	CountKeys func() (keyCount int64, isKnown bool)
 	// StoredLengths describes the values of this node's replicas. It may be nil.
 	StoredLengths *rowformat.LengthTable
+	// Waiters is notified by this node's replicas. It defaults to a table that nothing notifies.
+	Waiters *waitqueue.Table
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.
@@ -119,6 +122,9 @@ type Server struct {
 func New(options Options) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
+	}
+	if options.Waiters == nil {
+		options.Waiters = new(waitqueue.Table)
 	}
 	if options.MaxConnectionCount == 0 {
 		options.MaxConnectionCount = computeMaxConnectionCount(limits.GetDescriptors().ClientConnections, limits.GetHeapLimit(), options.TLS != nil)

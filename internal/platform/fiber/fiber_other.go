@@ -67,5 +67,8 @@ func SetBatchingInterval(time.Duration) {}
 // CountUndeliveredBytes returns 0, because only Linux reports the bytes that the peer has not acknowledged.
 func CountUndeliveredBytes(Socket) int { return 0 }
 
+// HasPeerClosed returns false, because only Linux has TCP_INFO.
+func HasPeerClosed(Socket) bool { return false }
+
 // CorkOutput has no effect, because only Linux has TCP_CORK.
 func CorkOutput(Socket) {}

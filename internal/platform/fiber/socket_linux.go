@@ -361,6 +361,15 @@ func CountUndeliveredBytes(socket Socket) int {
 	return int(byteCount)
 }
 
+// HasPeerClosed reports whether the peer has closed its sending side or reset the connection, even behind unread input.
+func HasPeerClosed(socket Socket) (hasClosed bool) {
+	socket.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		hasClosed = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+	return hasClosed
+}
+
 // CorkOutput delays partial segments until CloseWrite, for at most 200 ms, so that the last one carries the FIN.
 func CorkOutput(socket Socket) {
 	socket.Control(func(descriptor uintptr) {

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -61,6 +62,8 @@ type Directory struct {
 	Options
 	Path  string
 	Cache *store.Cache
+	// Waiters is notified of the keys that the machines execute.
+	Waiters waitqueue.Table
 	// Log is nil until OpenLog.
 	Log *wal.Log
 
@@ -122,7 +125,7 @@ func (d *Directory) GetStoreDirectory(id placement.PartitionID) string {
 }
 
 func (d *Directory) buildMachineOptions(id placement.PartitionID) statemachine.Options {
-	return statemachine.Options{Partition: id, Cache: d.Cache, FileSystem: d.FileSystem, OnFailure: d.OnFailure}
+	return statemachine.Options{Partition: id, Cache: d.Cache, Waiters: &d.Waiters, FileSystem: d.FileSystem, OnFailure: d.OnFailure}
 }
 
 // OpenMachine opens or creates the store of a partition.

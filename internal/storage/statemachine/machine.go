@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -40,6 +41,8 @@ type Options struct {
 	Partition slotmap.PartitionID
 	// Cache is the node's memory budget for rows and blocks.
 	Cache *store.Cache
+	// Waiters is notified of the keys of each execution. It may be nil.
+	Waiters *waitqueue.Table
 	// OnFailure is called at most once, on any goroutine, and should end the process. The operation
 	// that failed never returns. The error wraps store.ErrDamaged if data is corrupted.
 	OnFailure func(error)
@@ -145,6 +148,7 @@ func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload
 	if err != nil {
 		m.stopOnExecutionError(position, err)
 	}
+	m.options.Waiters.NotifyKeys(keys)
 	return reply, undeclared
 }
 

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
+)
+
+// This file runs the blocking pops on the reader, so that a connection's later commands wait for them. Each attempt is an
+// ordinary proposal, and nothing is in flight between two. See journal/design/blocking-pops.md.
+
+const (
+	// blockedProbeInterval is the period at which the first waiter of a key counts its members. That finds the changes
+	// which no replica of this node reports to Options.Waiters.
+	blockedProbeInterval = 50 * time.Millisecond
+	// disconnectCheckInterval is the period at which the other waiters check their connections.
+	disconnectCheckInterval = time.Second
+)
+
+// blockedCommand is a blocking command whose attempts have found no member.
+type blockedCommand struct {
+	connection *connection
+	probes     []command.Operation
+	waiter     *waitqueue.Waiter
+	// deadline is zero if there is none.
+	deadline time.Time
+	// isSignaled is guarded by pipeline.mutex.
+	isSignaled bool
+}
+
+// runBlockingCommand returns once it has queued the reply, has ended the connection, or has an error to queue.
+func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte) error {
+	startTime := time.Now()
+	defer func() { c.arrivals.startBacklog(time.Now()) }() // The wait counts against no later request.
+	if isEmpty, err := c.attemptPop(spec, arguments); !isEmpty {
+		return err
+	}
+	wait, err := command.CompileWait(spec, arguments)
+	if err != nil {
+		return err
+	}
+	blocked := c.startWait(wait, startTime)
+	defer blocked.waiter.LeaveQueues()
+	for blocked.waitForClaim() {
+		if err := c.authorizeCommand(spec); err != nil {
+			return err
+		}
+		c.arrivals.startBacklog(time.Now())
+		if isEmpty, err := c.attemptPop(spec, arguments); !isEmpty {
+			return err
+		}
+		blocked.waiter.ReleaseClaim()
+	}
+	if !c.isQuitting {
+		c.queueReply([]byte(resp.NullArray))
+	}
+	return nil
+}
+
+func isNullReply(reply []byte) bool {
+	return string(reply) == resp.Null || string(reply) == resp.NullArray
+}
+
+// attemptPop proposes the command and waits for its reply. The client gets that reply, unless it is null.
+func (c *connection) attemptPop(spec *registry.Spec, arguments [][]byte) (isEmpty bool, err error) {
+	if err := c.unqueuedGuards.checkCommands(spec); err != nil || c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
+		return false, err
+	}
+	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
+	if err != nil {
+		return false, err
+	}
+	results := c.submitFanOut([]command.Operation{operation}, func(replies [][]byte) []byte {
+		if isNullReply(replies[0]) {
+			return nil
+		}
+		return replies[0]
+	})
+	return c.waitForBackend(func() bool { return results.pendingCount == 0 }) && isNullReply(results.replies[0]), nil
+}
+
+// waitForBackend needs no deadline, since the Backend answers each operation. It ends an aborted connection, and then returns false.
+func (c *connection) waitForBackend(isAnsweredLocked func() bool) bool {
+	p := c.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for !p.isAborted && !isAnsweredLocked() {
+		p.readerWake.Wait(p.reader, &p.mutex)
+	}
+	c.isQuitting = c.isQuitting || p.isAborted
+	return !p.isAborted
+}
+
+func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedCommand {
+	b := &blockedCommand{connection: c, probes: wait.Probes}
+	if wait.Timeout > 0 {
+		b.deadline = startTime.Add(wait.Timeout)
+	}
+	var keys []order.KeyHash
+	for _, probe := range wait.Probes {
+		keys = append(keys, probe.Keys[0])
+	}
+	b.waiter = c.server.options.Waiters.AddWaiter(keys, wait.Type, func() { b.resumeReader(func() { b.isSignaled = true }) })
+	return b
+}
+
+func (b *blockedCommand) resumeReader(updateLocked func()) {
+	p := b.connection.pipeline
+	p.mutex.Lock()
+	updateLocked()
+	p.mutex.Unlock()
+	p.readerWake.Signal()
+}
+
+// waitForClaim returns true once an attempt is likely to find a member. It returns false at the deadline, and after endIfAbandoned.
+func (b *blockedCommand) waitForClaim() bool {
+	for isClaimed := false; !b.endIfAbandoned(); {
+		if isClaimed || !b.deadline.IsZero() && time.Until(b.deadline) <= 0 {
+			return isClaimed
+		}
+		var interval time.Duration
+		if isClaimed, interval = b.probeKeys(); isClaimed {
+			continue
+		}
+		if !b.deadline.IsZero() {
+			interval = min(interval, time.Until(b.deadline))
+		}
+		b.connection.pipeline.waitUntil(time.Now().Add(interval), func() bool { return b.isSignaled })
+	}
+	return false
+}
+
+// endIfAbandoned consumes the signal. If the client has disconnected or the node drains, it ends the connection
+// without a reply and without running later commands, and returns true.
+func (b *blockedCommand) endIfAbandoned() bool {
+	c := b.connection
+	c.pipeline.mutex.Lock()
+	isAborted := c.pipeline.isAborted
+	b.isSignaled = false
+	c.pipeline.mutex.Unlock()
+	isDrained := c.server.isDraining.Load() && !c.hasTransaction.Load() || c.inputState.Load() == inputStopped
+	c.isQuitting = isAborted || isDrained || fiber.HasPeerClosed(c.socket)
+	return c.isQuitting
+}
+
+// probeKeys tries to claim a member of each key whose first waiter it is. Otherwise it returns the time until its next call.
+func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
+	interval = disconnectCheckInterval
+	for _, probe := range b.probes {
+		if key := probe.Keys[0]; b.waiter.StartProbe(key) {
+			if interval = blockedProbeInterval; b.waiter.ClaimMember(key, b.countMembers(probe)) {
+				return true, 0
+			}
+		}
+	}
+	return false, interval
+}
+
+// countMembers returns 0 after an error, so the wait outlasts an outage, and a value of another type.
+func (b *blockedCommand) countMembers(probe command.Operation) int {
+	c := b.connection
+	var reply []byte // guarded by pipeline.mutex
+	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { b.resumeReader(func() { reply = result }) })
+	if !c.waitForBackend(func() bool { return reply != nil }) {
+		return 0
+	}
+	count, _, _ := resp.CutToken(reply)
+	return int(count.Integer)
+}

@@ -1,0 +1,184 @@
+// Package waitqueue orders the clients of one node that are blocked on empty keys. It decides only when a client
+// attempts its pop, so no result depends on it. See journal/design/blocking-pops.md.
+package waitqueue
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+const filterSize = 4096
+
+// Table has a queue of waiters for each key and awaited type. It is safe for concurrent use, and its zero value is empty.
+type Table struct {
+	// queueCount and filter count all queues, and those of each remainder of a key, so that NotifyKeys rarely locks.
+	queueCount atomic.Int32
+	filter     [filterSize]atomic.Int32
+
+	mutex       sync.Mutex
+	queues      map[queueID]*queue
+	waiterCount int
+}
+
+type queueID struct {
+	key       order.KeyHash
+	valueType rowformat.ValueType
+}
+
+type queue struct {
+	waiters list.List // of *Waiter, the oldest first
+	// claimCount is the number of pops in flight.
+	claimCount int
+}
+
+// findFirst returns the oldest waiter without a claim, or nil.
+func (q *queue) findFirst() *Waiter {
+	for element := q.waiters.Front(); element != nil; element = element.Next() {
+		if w := element.Value.(*Waiter); w.claimed == nil {
+			return w
+		}
+	}
+	return nil
+}
+
+func (q *queue) signalFirst() {
+	if first := q.findFirst(); first != nil {
+		first.signal()
+	}
+}
+
+// NotifyKeys signals the first waiter of each of keys, which may have changed. t may be nil.
+func (t *Table) NotifyKeys(keys []order.KeyHash) {
+	if t != nil && t.queueCount.Load() > 0 {
+		t.signalQueues(keys)
+	}
+}
+
+func (t *Table) signalQueues(keys []order.KeyHash) {
+	for _, key := range keys {
+		if t.filter[key%filterSize].Load() == 0 {
+			continue
+		}
+		t.mutex.Lock()
+		for valueType := range rowformat.TypeCount {
+			if q := t.queues[queueID{key, valueType}]; q != nil {
+				q.signalFirst()
+			}
+		}
+		t.mutex.Unlock()
+	}
+}
+
+// Waiter is one blocked client.
+type Waiter struct {
+	table     *Table
+	valueType rowformat.ValueType
+	signal    func()
+	elements  map[order.KeyHash]*list.Element
+	// claimed is the queue in whose claimCount it counts, or nil.
+	claimed *queue
+	// earlierClaimCount is the claimCount at the latest StartProbe.
+	earlierClaimCount int
+}
+
+// AddWaiter appends a waiter to the queue of each of keys. signal is called when it is the first of a queue whose key,
+// claims or order may have changed. It must not block or call this package.
+func (t *Table) AddWaiter(keys []order.KeyHash, valueType rowformat.ValueType, signal func()) *Waiter {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.queues == nil {
+		t.queues = map[queueID]*queue{}
+	}
+	t.waiterCount++
+	w := &Waiter{table: t, valueType: valueType, signal: signal, elements: map[order.KeyHash]*list.Element{}}
+	for _, key := range keys {
+		if w.getQueue(key) == nil {
+			t.queues[queueID{key, valueType}] = new(queue)
+			t.countQueue(key, 1)
+		}
+		if w.elements[key] == nil {
+			w.elements[key] = w.getQueue(key).waiters.PushBack(w)
+		}
+	}
+	return w
+}
+
+func (t *Table) countQueue(key order.KeyHash, delta int32) {
+	t.queueCount.Add(delta)
+	t.filter[key%filterSize].Add(delta)
+}
+
+// GetWaiterCount returns the number of blocked clients.
+func (t *Table) GetWaiterCount() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.waiterCount
+}
+
+func (w *Waiter) getQueue(key order.KeyHash) *queue { return w.table.queues[queueID{key, w.valueType}] }
+
+// StartProbe reports whether w is the oldest waiter without a claim on one of its keys. Only then may it count that
+// key's members, and call ClaimMember.
+func (w *Waiter) StartProbe(key order.KeyHash) (isFirst bool) {
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	q := w.getQueue(key)
+	w.earlierClaimCount = q.claimCount
+	return q.findFirst() == w
+}
+
+// ClaimMember reports whether one of the memberCount members of key remains after the pops that were in flight at
+// StartProbe. If so, the caller attempts its pop, and then calls ReleaseClaim or LeaveQueues.
+func (w *Waiter) ClaimMember(key order.KeyHash, memberCount int) bool {
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	q := w.getQueue(key)
+	if memberCount <= w.earlierClaimCount {
+		return false
+	}
+	w.claimed = q
+	q.claimCount++
+	for key := range w.elements {
+		w.getQueue(key).signalFirst()
+	}
+	return true
+}
+
+// ReleaseClaim follows a pop that found no member. w keeps its position in each queue.
+func (w *Waiter) ReleaseClaim() {
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	q := w.claimed
+	w.claimed = nil
+	q.releaseClaim()
+}
+
+func (q *queue) releaseClaim() {
+	q.claimCount--
+	q.signalFirst()
+}
+
+// LeaveQueues removes w, which must not be used afterwards.
+func (w *Waiter) LeaveQueues() {
+	t := w.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.waiterCount--
+	for key, element := range w.elements {
+		q := w.getQueue(key)
+		wasFirst := q.findFirst() == w
+		if q.waiters.Remove(element); q.waiters.Len() == 0 {
+			delete(t.queues, queueID{key, w.valueType})
+			t.countQueue(key, -1)
+		} else if wasFirst {
+			q.signalFirst()
+		}
+	}
+	if w.claimed != nil {
+		w.claimed.releaseClaim()
+	}
+}

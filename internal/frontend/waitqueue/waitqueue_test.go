@@ -1,0 +1,38 @@
+package waitqueue
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
+	const key = 7
+	var table Table
+	signals := ""
+	addWaiter := func(name string, keys ...order.KeyHash) *Waiter {
+		return table.AddWaiter(keys, rowformat.TypeList, func() { signals += name })
+	}
+	expectStep := func(description string, isSatisfied bool, expectedSignals string) {
+		t.Helper()
+		if !isSatisfied || signals != expectedSignals {
+			t.Fatalf("%s: isSatisfied is %t and signals is %q, expected true and %q", description, isSatisfied, signals, expectedSignals)
+		}
+		signals = ""
+	}
+	first, second := addWaiter("a", key, key), addWaiter("b", key)
+	table.NotifyKeys([]order.KeyHash{key + 1, key + filterSize})
+	expectStep("other keys change", table.GetWaiterCount() == 2, "")
+	table.NotifyKeys([]order.KeyHash{key})
+	expectStep("the key changes", first.StartProbe(key) && !second.StartProbe(key), "a")
+	expectStep("the first waiter claims", first.ClaimMember(key, 1) && second.StartProbe(key), "b")
+	expectStep("the only member is claimed", !second.ClaimMember(key, 1), "")
+	expectStep("a second member exists", second.ClaimMember(key, 2), "")
+	first.ReleaseClaim()
+	expectStep("the first pop finds nothing", first.StartProbe(key), "a")
+	second.LeaveQueues()
+	expectStep("the second pop succeeds", first.StartProbe(key) && first.ClaimMember(key, 1), "a")
+	first.LeaveQueues()
+	expectStep("both have left", len(table.queues) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
+}
