@@ -57,7 +57,7 @@ func TestTypedRepliesPassThroughScripts(t *testing.T) {
 		{"*3 +OK :-1 $0  ", "*3 +OK :-1 $0  "},
 		{"*2 @b:1 @b:0 ", "*2 :1 :0 "},
 		{"*3 @n$2 12 @v$1 a @d$3 1.5 ", "*3 $2 12 $1 a $3 1.5 "},
-		{"@m*4 $1 z :1 $1 a @s*2 $1 y $1 b ", "*4 $1 z :1 $1 a *2 $1 y $1 b "},
+		{"@m*4 $1 a @s*2 $1 y $1 b $1 z :1 ", "*4 $1 a *2 $1 y $1 b $1 z :1 "},
 	} {
 		for version, expected := range map[string]string{"2": test.version2, "3": test.reply} {
 			invocation := newInvocation()
