@@ -120,6 +120,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 - [Audit of the documented limits](reviews/caveat-audit.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
+- [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
 - [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)

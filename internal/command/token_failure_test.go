@@ -41,6 +41,13 @@ func TestDuplicateOfWriteOverLimitCannotCommitOnceSettled(t *testing.T) {
 	}, "\n"))
 }
 
+func TestScriptThatCatchesALimitErrorRunsOnce(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET {s}a " + strings.Repeat("v", rowformat.MaxValueBytes))
+	const call = "ONCE t EVAL redis.pcall('APPEND',KEYS[1],'x')return(redis.call('INCR',KEYS[2])) 2 {s}a {s}count => :1"
+	database.runScript(strings.Join([]string{call, "SET {s}a v", call, "GET {s}a => v", "GET {s}count => 1"}, "\n"))
+}
+
 func TestLoggedFailedCheckLeavesNoRecord(t *testing.T) {
 	database := newThirdReleaseDatabase(t)
 	if database.runScript("MULTI TOKEN a t; CHECK a EXISTS; INCR a => -CHECKFAILED 1 a"); len(database.state.Rows) != 0 {

@@ -10,12 +10,20 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/clockstep"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/network/clockcheck"
+	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
 // setUpClockFiles loads and maintains the holdover, the time bound, the steps, and the clock file that release 358d835 left in the data directory.
 func (n *node) setUpClockFiles() error {
 	if n.host.Clocks != nil {
 		n.monitor.SetHostClocks(n.host.Clocks)
+	}
+	if n.host.ShouldDropProbe != nil {
+		n.transport.Handle(transport.ChannelProbe, func(from config.NodeID, payload []byte) {
+			if !n.host.ShouldDropProbe() {
+				n.monitor.HandleProbe(from, payload)
+			}
+		})
 	}
 	holdoverFile, err := n.host.Memory.OpenHoldover(n.storage.Path)
 	if err != nil {

@@ -24,6 +24,8 @@ type Host struct {
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	// WrapMachine is that of partition.datadir.Options.
 	WrapMachine func(replica.StateMachine) replica.StateMachine
+	// ShouldDropProbe, unless nil, is called for each received clock probe.
+	ShouldDropProbe func() bool
 }
 
 // selectMemory keeps the proofs in the process if the machine has no file system in memory.

@@ -33,6 +33,8 @@ A site with an upper end has samples of a majority, which includes a rebooted si
 - Samples count for 3 s. A majority that reboots, commits a hold and informs the site of its epoch within that time, before any probe lowers its lower end, escapes S7.
 - A local read can omit a new hold until such a probe arrives. For `STALEGET` that exceeds its age limit only if a majority has answered a barrier before then.
 
+[Rule S8](../reviews/clock-lower-end.md) has since closed both.
+
 ## A frozen peer's holdover
 
 A rebooted right clock took a frozen peer's holdover because that peer had a pending step. The trace of seed 237 showed one compensated site, and a gap of 34 ms between the frozen node's interval and its samples.

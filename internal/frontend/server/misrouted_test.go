@@ -45,6 +45,17 @@ func TestMovedSlotIsRefusedOnlyToMisroutingConnections(t *testing.T) {
 	sharded.connectClient().runScript("ONCE new INCR a => 3", "ONCE new INCR b => 3")
 }
 
+// The topology has one master, but valkey-glide may still send the other commands of b to its stalled owner.
+func TestSoleMasterRefusesGlideOnceOnASubstitutedSlot(t *testing.T) {
+	_, sharded := startShardServer(t)
+	layout := newShardedLayout(newTestOptions().Cluster)
+	layout.Unserved = []placement.PartitionID{0, 2}
+	sharded.Reconfigure(layout)
+	sharded.connectClient().runScript("ONCE id INCR b => 1")
+	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME GlideJS => OK", "ONCE {b}routed INCR b => 2",
+		"ONCE other INCR b => ERR ONCE was not run: slot 3300 belongs to another node...", "ONCE other INCR a => 1")
+}
+
 func TestNewOwnerLearnsOfMoveBeforeItRefuses(t *testing.T) {
 	_, sharded := startShardServer(t)
 	layout := newShardedLayout(newTestOptions().Cluster)

@@ -178,7 +178,7 @@ func (e *estimator) collectSamples(now reading) []wallHistory {
 
 func (e *estimator) readInterval(now reading) order.Interval {
 	interval := e.interval.readInterval(now)
-	e.lowerEndCheck.applyLimit(&interval, now.monotonic, now.monotonic-e.interval.updateTime.monotonic)
+	e.lowerEndCheck.applyLimit(&interval, now.monotonic)
 	interval.LegacyDelay, interval.UnixOffset, interval.HasPendingStep = e.legacyDelay, e.acceptance.UnixOffset, e.pendingStep != 0
 	if interval.Latest.Sub(interval.Earliest) > e.interval.getClosedWidth() {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}

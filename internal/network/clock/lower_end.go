@@ -15,9 +15,9 @@ import (
 type lowerEndCheck struct {
 	isPending bool
 	startTime time.Duration
-	// limit, if hasLimit, is the latest time that a majority of the clocks have reached after startTime, as an offset.
-	limit    time.Duration
-	hasLimit bool
+	// limit, if hasLimit, is the latest time that a majority of the clocks have reached after startTime, as an offset as of limitTime.
+	limit, limitTime time.Duration
+	hasLimit         bool
 }
 
 // updateLimit follows each update of c. otherSites is as for updateInterval.
@@ -32,17 +32,17 @@ func (l *lowerEndCheck) updateLimit(c *intervalClock, otherSites []wallHistory) 
 		}
 	}
 	majority := knowledge.GetMajority(c.siteCount)
-	if l.hasLimit = len(lows) >= majority; l.hasLimit {
+	if len(lows) >= majority {
 		slices.Sort(lows)
-		l.limit = lows[len(lows)-majority]
+		l.limit, l.limitTime, l.hasLimit = lows[len(lows)-majority], c.updateTime.monotonic, true
 		l.isPending = !c.hasLatest || c.current.low > l.limit+MaxFollowedStep
 	}
 }
 
 // applyLimit lowers interval.Earliest, or marks it as unconfirmed, while the check is pending.
-func (l *lowerEndCheck) applyLimit(interval *order.Interval, now, sinceUpdate time.Duration) {
+func (l *lowerEndCheck) applyLimit(interval *order.Interval, now time.Duration) {
 	if l.isPending && l.hasLimit {
-		interval.Earliest = min(interval.Earliest, order.Timestamp(l.limit+now-sinceUpdate/driftDivisor))
+		interval.Earliest = min(interval.Earliest, order.Timestamp(l.limit+now-(now-l.limitTime)/driftDivisor))
 	}
 	interval.IsEarliestUnconfirmed = l.isPending && !l.hasLimit
 }

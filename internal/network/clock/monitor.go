@@ -56,7 +56,7 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 		estimator:         newEstimator(cluster, self, peers, bootID(rand.Uint64()|1)),
 	}
 	m.SetHostClocks(systemClocks{injector})
-	peerTransport.Handle(transport.ChannelProbe, m.handleProbe)
+	peerTransport.Handle(transport.ChannelProbe, m.HandleProbe)
 	peerTransport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		if isConnected {
 			m.sendProbe(peer, false)
@@ -236,8 +236,8 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 	m.transport.Send(peer, transport.ChannelProbe, encoder.GetBytes())
 }
 
-// handleProbe drops a malformed probe, as if it were lost.
-func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
+// HandleProbe drops a malformed probe, as if it were lost.
+func (m *Monitor) HandleProbe(from config.NodeID, payload []byte) {
 	var received probe
 	decoder := codec.NewDecoder(payload)
 	serializeProbe(decoder, &received)

@@ -30,6 +30,8 @@ type Machine struct {
 	memory  *diskproof.Memory
 	clocks  hostClocks
 	process *process // nil while the node is down
+	// dropsProbes discards the clock probes that the node receives, and no other frames.
+	dropsProbes atomic.Bool
 }
 
 type process struct {
@@ -75,6 +77,7 @@ func (m *Machine) Start() {
 	m.process = p
 	host := node.Host{
 		FileSystem: m.disk, Memory: m.memory, Clocks: m.clocks, Listen: p.sockets.Listen, Dial: p.sockets.DialContext, WrapMachine: p.processor.wrapMachine,
+		ShouldDropProbe: m.dropsProbes.Load,
 	}
 	c.processes.Go(func() {
 		defer close(p.exited)
