@@ -80,6 +80,16 @@ func TestCollectionImport(t *testing.T) {
 		requireEqualLines(t, c.exportLines("{b}"), []string{line})
 	})
 
+	shared.runSubtest("resumes without writing a page again", func(t *testing.T, c *testCluster) {
+		path, client := writeInput(t, buildSetLine("{d}set", "member", pagedMemberCount)), c.connectClient()
+		c.interruptTransfer(func() bool { return client.Exists(t.Context(), "{d}set").Val() == 1 }, bindImport(path))
+		c.runCommands([]any{"DEL", "{d}set"})
+		c.waitForPageSweep()
+		requireContains(t, c.runExecutable(1, "import", "--input", path), "resuming the import", "were changed or deleted")
+		c.waitForPageSweep()
+		c.expectReply("0", "EXISTS", "{d}set")
+	})
+
 	shared.runSubtest("from Redis", func(t *testing.T, c *testCluster) {
 		server := startRedis(t, prepareRedis(t))
 		for command := range slices.Values(buildCollectionCommands("{c}")) {

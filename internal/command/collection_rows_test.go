@@ -76,3 +76,14 @@ func TestSlotMigrationCopiesAndDeletesAllRowsOfCollections(t *testing.T) {
 		t.Errorf("the source keeps %d rows", len(source.listRows()))
 	}
 }
+
+func TestConditionalDeletionNoticesAChangeInsideAPage(t *testing.T) {
+	d := newDatabase(t)
+	d.runPagedScript("HSET a PAIRS")
+	deletion, err := command.CompileRows(d.listRows()[:1], command.RowOptions{Mode: command.RowModeDeleteEqual})
+	d.runScript("HSET a 7 member8")
+	d.submitOperation(deletion, err)
+	d.runPagedScript("HGET a 7 => member8")
+	d.submitOperation(command.CompileRows(d.listRows()[:1], command.RowOptions{Mode: command.RowModeDeleteEqual}))
+	d.runPagedScript("EXISTS a => :0")
+}
