@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	collectionRowMutations,
 	transferMutations,
 	clientMutations,
+	collectionCommandMutations,
 	clockStepMutations,
 	collectionMutations,
 	coordinatorMutations,

@@ -16,7 +16,7 @@ var memberBenchmarkCases = []string{
 	"ZADD {e}z 5 m#", "ZREM {e}z m#", "ZRANK {e}z m#", "ZSCORE {e}z m#", "ZPOPMIN {e}z 4", "ZRANGE {e}z # +inf BYSCORE LIMIT 0 10",
 	"ZREMRANGEBYSCORE {e}z 0 #", "HSET {e}h m# value", "HINCRBY {e}h m# 1", "HGET {e}h m#", "SADD {e}s n#", "SISMEMBER {e}s m#", "SPOP {e}s",
 	"RPUSH {e}l m#", "LPOP {e}l", "LINDEX {e}l #", "LSET {e}l # value", "SETBIT {e}b # 1", "GETBIT {e}b #", "BITCOUNT {e}b",
-	"LREM {e}l 0 m#", "SPOP {e}s 20000", "SINTERCARD 2 {e}s {e}s LIMIT 50000", "ZRANGESTORE {e}copy {e}z 0 39999",
+	"LREM {e}l 0 m#", "SPOP {e}s 5000", "SINTERCARD 2 {e}s {e}s LIMIT 50000", "ZRANGESTORE {e}copy {e}z 0 39999",
 }
 
 // BenchmarkMembers compiles and executes a command, and discards the rows that it writes.

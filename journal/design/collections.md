@@ -117,7 +117,7 @@ These variants ran in one series:
 | That, and a prefetch of the whole page | 0.69 | 1.76 | 2.26 | 4.2 |
 
 So what remains is the store's to gain: about half of a write and 40% of a read. I had wrongly expected mispredicted branches to matter.
-A whole command adds a cost that does not depend on the size. From about 4 µs of it, every ratio would be below 3; that has to be measured once the commands exist.
+A whole command adds a cost that does not depend on the size. From about 4 µs of it, every ratio would be below 3; [the commands](collection-commands.md) add less than that.
 
 ## What the tests found
 

@@ -22,10 +22,9 @@ func (w *Reply) WriteOptionalBulk(value []byte, isFound bool) {
 	}
 }
 
-// SaveIfModified saves the collection at name, unless an error will replace the oversized reply: a script could
-// otherwise catch that error, and lose the members that it has popped.
+// SaveIfModified saves the collection at name only if isModified, so that a command without effect invalidates no WATCH.
 func SaveIfModified(tx Transaction, name []byte, isModified bool) error {
-	if !isModified || tx.GetReply().IsOversized() {
+	if !isModified {
 		return nil
 	}
 	return tx.SaveCollection(name)

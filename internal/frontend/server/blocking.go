@@ -16,11 +16,11 @@ import (
 // ordinary proposal, and nothing is in flight between two. See journal/design/blocking-pops.md.
 
 const (
-	// blockedProbeInterval is the period at which the first waiter of a key counts its members. That finds the changes
-	// which no replica of this node reports to Options.Waiters.
-	blockedProbeInterval = 50 * time.Millisecond
-	// disconnectCheckInterval is the period at which the other waiters check their connections.
-	disconnectCheckInterval = time.Second
+	// waiterCheckInterval is the period at which a waiter checks its connection, and the first of a key counts its
+	// members. That finds a change that this node has not executed, as after a snapshot or a slot migration.
+	waiterCheckInterval = time.Second
+	// remoteProbeInterval replaces it for the first waiter of a key whose replica is at another node of the site.
+	remoteProbeInterval = 50 * time.Millisecond
 )
 
 // blockedCommand is a blocking command whose attempts have found no member.
@@ -106,7 +106,7 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 	for _, probe := range wait.Probes {
 		keys = append(keys, probe.Keys[0])
 	}
-	b.waiter = c.server.options.Waiters.AddWaiter(keys, wait.Type, func() { b.resumeReader(func() { b.isSignaled = true }) })
+	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.Type, func() { b.resumeReader(func() { b.isSignaled = true }) })
 	return b
 }
 
@@ -151,11 +151,14 @@ func (b *blockedCommand) endIfAbandoned() bool {
 
 // probeKeys tries to claim a member of each key whose first waiter it is. Otherwise it returns the time until its next call.
 func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
-	interval = disconnectCheckInterval
+	interval = waiterCheckInterval
 	for _, probe := range b.probes {
 		if key := probe.Keys[0]; b.waiter.StartProbe(key) {
-			if interval = blockedProbeInterval; b.waiter.ClaimMember(key, b.countMembers(probe)) {
+			if b.waiter.ClaimMember(key, b.countMembers(probe)) {
 				return true, 0
+			}
+			if !hasSlot(b.connection.server.view.Load().ownedSlots, probe.Slot) {
+				interval = remoteProbeInterval
 			}
 		}
 	}

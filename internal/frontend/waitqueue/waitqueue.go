@@ -15,13 +15,15 @@ const filterSize = 4096
 
 // Table has a queue of waiters for each key and awaited type. It is safe for concurrent use, and its zero value is empty.
 type Table struct {
-	// queueCount and filter count all queues, and those of each remainder of a key, so that NotifyKeys rarely locks.
+	// queueCount and filter count all queues, and those of each remainder of a key or slot key, so that NotifyKeys rarely locks.
 	queueCount atomic.Int32
 	filter     [filterSize]atomic.Int32
 
-	mutex       sync.Mutex
-	queues      map[queueID]*queue
-	waiterCount int
+	mutex  sync.Mutex
+	queues map[queueID]*queue
+	// queuesBySlotKey has the queues whose keys a slot-wide proposal may modify.
+	queuesBySlotKey map[order.KeyHash]map[*queue]bool
+	waiterCount     int
 }
 
 type queueID struct {
@@ -30,6 +32,7 @@ type queueID struct {
 }
 
 type queue struct {
+	slotKey order.KeyHash
 	waiters list.List // of *Waiter, the oldest first
 	// claimCount is the number of pops in flight.
 	claimCount int
@@ -69,6 +72,9 @@ func (t *Table) signalQueues(keys []order.KeyHash) {
 				q.signalFirst()
 			}
 		}
+		for q := range t.queuesBySlotKey[key] {
+			q.signalFirst()
+		}
 		t.mutex.Unlock()
 	}
 }
@@ -87,18 +93,17 @@ type Waiter struct {
 
 // AddWaiter appends a waiter to the queue of each of keys. signal is called when it is the first of a queue whose key,
 // claims or order may have changed. It must not block or call this package.
-func (t *Table) AddWaiter(keys []order.KeyHash, valueType rowformat.ValueType, signal func()) *Waiter {
+func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, valueType rowformat.ValueType, signal func()) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queues == nil {
-		t.queues = map[queueID]*queue{}
+		t.queues, t.queuesBySlotKey = map[queueID]*queue{}, map[order.KeyHash]map[*queue]bool{}
 	}
 	t.waiterCount++
 	w := &Waiter{table: t, valueType: valueType, signal: signal, elements: map[order.KeyHash]*list.Element{}}
 	for _, key := range keys {
 		if w.getQueue(key) == nil {
-			t.queues[queueID{key, valueType}] = new(queue)
-			t.countQueue(key, 1)
+			t.addQueue(queueID{key, valueType}, order.GetSlotKey(slot))
 		}
 		if w.elements[key] == nil {
 			w.elements[key] = w.getQueue(key).waiters.PushBack(w)
@@ -107,7 +112,26 @@ func (t *Table) AddWaiter(keys []order.KeyHash, valueType rowformat.ValueType, s
 	return w
 }
 
-func (t *Table) countQueue(key order.KeyHash, delta int32) {
+func (t *Table) addQueue(id queueID, slotKey order.KeyHash) {
+	if t.queuesBySlotKey[slotKey] == nil {
+		t.queuesBySlotKey[slotKey] = map[*queue]bool{}
+	}
+	q := &queue{slotKey: slotKey}
+	t.queues[id], t.queuesBySlotKey[slotKey][q] = q, true
+	t.countQueue(id.key, slotKey, 1)
+}
+
+func (t *Table) removeQueue(id queueID) {
+	q := t.queues[id]
+	delete(t.queues, id)
+	if delete(t.queuesBySlotKey[q.slotKey], q); len(t.queuesBySlotKey[q.slotKey]) == 0 {
+		delete(t.queuesBySlotKey, q.slotKey)
+	}
+	t.countQueue(id.key, q.slotKey, -1)
+}
+
+func (t *Table) countQueue(key, slotKey order.KeyHash, delta int32) {
+	t.filter[slotKey%filterSize].Add(delta)
 	t.queueCount.Add(delta)
 	t.filter[key%filterSize].Add(delta)
 }
@@ -172,8 +196,7 @@ func (w *Waiter) LeaveQueues() {
 		q := w.getQueue(key)
 		wasFirst := q.findFirst() == w
 		if q.waiters.Remove(element); q.waiters.Len() == 0 {
-			delete(t.queues, queueID{key, w.valueType})
-			t.countQueue(key, -1)
+			t.removeQueue(queueID{key, w.valueType})
 		} else if wasFirst {
 			q.signalFirst()
 		}

@@ -8,11 +8,11 @@ import (
 )
 
 func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
-	const key = 7
+	const slot, key = 3, 7
 	var table Table
 	signals := ""
 	addWaiter := func(name string, keys ...order.KeyHash) *Waiter {
-		return table.AddWaiter(keys, rowformat.TypeList, func() { signals += name })
+		return table.AddWaiter(slot, keys, rowformat.TypeList, func() { signals += name })
 	}
 	expectStep := func(description string, isSatisfied bool, expectedSignals string) {
 		t.Helper()
@@ -22,8 +22,10 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 		signals = ""
 	}
 	first, second := addWaiter("a", key, key), addWaiter("b", key)
-	table.NotifyKeys([]order.KeyHash{key + 1, key + filterSize})
+	table.NotifyKeys([]order.KeyHash{key + 1, key + filterSize, order.GetSlotKey(slot + 1)})
 	expectStep("other keys change", table.GetWaiterCount() == 2, "")
+	table.NotifyKeys([]order.KeyHash{order.GetSlotKey(slot)})
+	expectStep("a slot-wide proposal executes", first.StartProbe(key), "a")
 	table.NotifyKeys([]order.KeyHash{key})
 	expectStep("the key changes", first.StartProbe(key) && !second.StartProbe(key), "a")
 	expectStep("the first waiter claims", first.ClaimMember(key, 1) && second.StartProbe(key), "b")
@@ -34,5 +36,5 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 	second.LeaveQueues()
 	expectStep("the second pop succeeds", first.StartProbe(key) && first.ClaimMember(key, 1), "a")
 	first.LeaveQueues()
-	expectStep("both have left", len(table.queues) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
+	expectStep("both have left", len(table.queues)+len(table.queuesBySlotKey) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
 }
