@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/slab"
 )
 
 // A stream's archive holds its stable proposals until the truncation position passes them, for a census or a lagging
@@ -17,8 +16,10 @@ import (
 // collector would have to follow. See journal/design/proposal-archive.md.
 
 const (
-	// maxChunkBytes ends a chunk. The remaining proposals wait for the next one.
-	maxChunkBytes = 16 << 20
+	// maxArchivedBytes bounds what a stream archives at one checkpoint. The remaining proposals wait for the next one.
+	maxArchivedBytes = 16 << 20
+	// A frame is archived in place if its header, votes and duplicates are at most this fraction of it.
+	otherFrameBytesDivisor = 4
 	// chunkOverheadBytes and archivedOverheadBytes approximate the memory of a chunk and of one of its
 	// proposals, apart from their keys and payloads.
 	chunkOverheadBytes, archivedOverheadBytes = 256, 40
@@ -30,9 +31,10 @@ const (
 
 // archiveChunk is consecutive proposals through the sequence last.
 type archiveChunk struct {
-	last    sequence
-	headers []archivedHeader
-	bodies  []byte
+	last          sequence
+	headers       []archivedHeader
+	bodies        []byte // a received frame, or a copy of the bodies
+	overheadBytes int
 }
 
 // archivedHeader is the part of a proposal that is not its body. Only voteExceptions still change.
@@ -45,49 +47,84 @@ type archivedHeader struct {
 	state proposalState
 }
 
+// retainFrame lets the archive keep the frame of run instead of a copy of added, a suffix of run, if they fill most of it.
+func (run *proposalRun) retainFrame(added []*proposal) {
+	if run.frame == nil || len(added) == 0 {
+		return
+	}
+	otherBytes := len(run.frame) - (run.endOffset - int(added[0].bodyStart))
+	if otherBytes > len(run.frame)/otherFrameBytesDivisor {
+		return
+	}
+	for _, p := range added {
+		p.frame = run.frame
+	}
+	added[len(added)-1].otherFrameBytes = uint32(otherBytes)
+}
+
+// getFrameAddress identifies p.frame. It is nil without one.
+func (p *proposal) getFrameAddress() *byte {
+	if p.frame == nil {
+		return nil
+	}
+	return &p.frame[0]
+}
+
 // archiveProposals archives every stream up to stable. It returns buffer for reuse.
 func (l *epochLog) archiveProposals(stable order.Position, buffer []byte) []byte {
 	for _, e := range l.retained {
 		for index := range e.streams {
 			s := &e.streams[index]
-			previousCount := s.archivedCount
-			buffer = s.archiveProposals(stable, buffer)
-			if addedCount := int(s.archivedCount - previousCount); addedCount > 0 {
-				l.retainedBytes += chunkOverheadBytes - addedCount*archiveSaving
-			}
+			archived := s.proposals[:s.countArchivable(stable)]
+			buffer = l.appendChunks(s, archived, buffer)
+			clear(archived)
+			s.proposals = s.proposals[len(archived):]
 		}
 	}
 	return buffer
 }
 
-// archiveProposals moves the proposals of s that are at or below stable to its archive, except the last
-// held one, which bounds the timestamp of the next. It returns buffer for reuse.
-func (s *stream) archiveProposals(stable order.Position, buffer []byte) []byte {
-	count, size := 0, 0
-	for ; count+1 < len(s.proposals) && size < maxChunkBytes; count++ {
+// countArchivable counts the proposals of s that are at or below stable, except the last held one, which bounds the timestamp of the next.
+func (s *stream) countArchivable(stable order.Position) (count int) {
+	for size := 0; count+1 < len(s.proposals) && size < maxArchivedBytes; count++ {
 		cacheline.Prefetch(s.proposals[min(count+archiveLookahead, len(s.proposals)-1)])
 		p := s.proposals[count]
 		if stable.IsBefore(p.getPosition()) || p.isPending() {
 			break
 		}
-		size += p.getSize()
-		cacheline.PrefetchSlice(p.predecessors)
-		cacheline.PrefetchSlice(p.keys)
-		cacheline.PrefetchSlice(p.payload)
+		if size += p.getSize(); p.frame == nil {
+			cacheline.PrefetchSlice(p.keys)
+			cacheline.PrefetchSlice(p.payload)
+		}
 	}
-	if count == 0 {
+	return count
+}
+
+// appendChunks appends archived to the archive of s, with a new chunk wherever the frame changes. It returns buffer for reuse.
+func (l *epochLog) appendChunks(s *stream, archived []*proposal, buffer []byte) []byte {
+	if len(archived) == 0 {
 		return buffer
 	}
-	chunk := archiveChunk{last: s.getLastArchived() + sequence(count), headers: make([]archivedHeader, count)}
-	encoder := codec.NewEncoder(buffer[:0])
-	for index, p := range s.proposals[:count] {
-		chunk.headers[index] = archivedHeader{p.timestamp, p.offset, uint32(len(encoder.GetBytes())), uint32(p.getSize()), p.voteExceptions, p.state}
-		s.getFormat().serializeProposalBody(encoder, p, nil, 0)
+	headers, encoder := make([]archivedHeader, 0, len(archived)), codec.NewEncoder(buffer[:0])
+	for index, p := range archived {
+		bodies := p.frame
+		if bodies == nil {
+			p.bodyStart = uint32(len(encoder.GetBytes()))
+			s.getFormat().serializeProposalBody(encoder, p)
+		}
+		headers = append(headers, archivedHeader{p.timestamp, p.offset, p.bodyStart, uint32(p.getSize()), p.voteExceptions, p.state})
+		if index+1 < len(archived) && archived[index+1].getFrameAddress() == p.getFrameAddress() {
+			continue
+		}
+		if bodies == nil {
+			bodies = slices.Clone(encoder.GetBytes())
+			*encoder = *codec.NewEncoder(encoder.GetBytes()[:0])
+		}
+		s.archivedCount += sequence(len(headers))
+		chunk := archiveChunk{s.getLastArchived(), headers, bodies, chunkOverheadBytes + int(p.otherFrameBytes)}
+		l.retainedBytes += chunk.overheadBytes - len(headers)*archiveSaving
+		s.archive, headers = append(s.archive, chunk), headers[len(headers):]
 	}
-	chunk.bodies = slices.Clone(encoder.GetBytes())
-	s.archive, s.archivedCount = append(s.archive, chunk), s.archivedCount+sequence(count)
-	clear(s.proposals[:count])
-	s.proposals = s.proposals[count:]
 	return encoder.GetBytes()
 }
 
@@ -102,7 +139,7 @@ func (s *stream) findArchived(number sequence) (*archiveChunk, *archivedHeader) 
 func (s *stream) copyArchivedProposal(number sequence) *proposal {
 	chunk, h := s.findArchived(number)
 	p := &proposal{timestamp: h.timestamp, stream: s, sequence: number, offset: h.offset, voteExceptions: h.voteExceptions, state: h.state}
-	s.getFormat().serializeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p, &slab.Allocator[order.KeyHash]{}, 0)
+	s.getFormat().serializeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p)
 	if p.getSize() != int(h.size) {
 		panic(fmt.Sprintf("archived proposal %v has size %d; expected %d", p.getID(), p.getSize(), h.size))
 	}
@@ -146,8 +183,8 @@ func (s *stream) discardPrefix(count sequence) (size int) {
 		size += int(chunk.headers[0].size) - archiveSaving
 		s.base, s.archivedCount = s.base+1, s.archivedCount-1
 		if chunk.headers = chunk.headers[1:]; len(chunk.headers) == 0 {
+			size += chunk.overheadBytes
 			s.archive[0], s.archive = archiveChunk{}, s.archive[1:]
-			size += chunkOverheadBytes
 		}
 	}
 	discarded := s.proposals[:min(count, s.getCount())-s.base]

@@ -4,11 +4,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/slab"
 )
-
-// keysPerSlab is the number of key hashes that the proposals of a decoded run allocate together.
-const keysPerSlab = 64
 
 // format codes the structures that messages and log records share, for a cluster of siteCount sites.
 type format struct {
@@ -25,6 +21,9 @@ type data struct {
 type proposalRun struct {
 	first     proposalID
 	proposals []*proposal
+	// frame is the received message that has the whole body of each proposal, or nil. The last body ends at endOffset.
+	frame     []byte
+	endOffset int
 }
 
 // entryRun is consecutive entries of one vote log.
@@ -133,25 +132,21 @@ func (f format) serializeProposalID(c *codec.Coder, id *proposalID) {
 func (f format) serializeProposalRun(c *codec.Coder, run *proposalRun) {
 	f.serializeProposalID(c, &run.first)
 	var previous order.Timestamp
-	var keySlabs slab.Allocator[order.KeyHash]
 	serializePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
 		codec.Signed(c, &p.timestamp, previous)
 		previous = p.timestamp
-		f.serializeProposalBody(c, p, &keySlabs, keysPerSlab)
+		f.serializeProposalBody(c, p)
 	})
+	run.endOffset = c.GetOffset()
 }
 
-// serializeProposalBody takes decoded keys from keySlabs, which an encoder ignores.
-func (f format) serializeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.Allocator[order.KeyHash], slabLength int) {
+func (f format) serializeProposalBody(c *codec.Coder, p *proposal) {
+	if c.IsDecoding() {
+		p.bodyStart = uint32(c.GetOffset())
+	}
 	codec.Bool(c, &p.isRead)
 	codec.Slice(c, &p.predecessors, f.serializeProposalID)
-	keyCount := codec.Length(c, len(p.keys))
-	if c.IsDecoding() {
-		p.keys = keySlabs.AllocateSlice(keyCount, slabLength)
-	}
-	for index := range p.keys {
-		codec.Fixed(c, &p.keys[index])
-	}
+	codec.FixedSlice(c, &p.keys)
 	codec.Bytes(c, &p.payload)
 }
 

@@ -20,7 +20,7 @@ type forwardRun struct {
 // newForwardRun converts each deadline by the delegate's latest message, whose delay makes the result earlier.
 // proposals are the first of unsent, or their copies with a partial payload.
 func newForwardRun(proposals, unsent []*proposal, delegate *peer) forwardRun {
-	run := forwardRun{proposalRun{proposals[0].getID(), proposals}, make([]order.Timestamp, len(proposals))}
+	run := forwardRun{proposalRun{first: proposals[0].getID(), proposals: proposals}, make([]order.Timestamp, len(proposals))}
 	for index := range proposals {
 		if q := unsent[index].request; q != nil { // Otherwise rule 8 has voided it.
 			run.deadlines[index] = truncateTimestamp(delegate.header.time.Add(q.deadline - delegate.receivedAt))

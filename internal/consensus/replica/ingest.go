@@ -67,6 +67,7 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount())
 	r.scheduler.prefetchArrivals(proposals)
+	run.retainFrame(proposals)
 	canVote := r.canVote(e)
 	for _, p := range proposals {
 		if len(s.backlog) > 0 {

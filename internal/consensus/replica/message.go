@@ -29,6 +29,11 @@ func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
 	if err := decodeInto(encoded, message, format{siteCount}.serializeMessage); err != nil {
 		return nil, err
 	}
+	if message.transfers == nil { // Otherwise a payload may continue in a transfer.
+		for index := range message.proposalRuns {
+			message.proposalRuns[index].frame = encoded
+		}
+	}
 	return message, nil
 }
 

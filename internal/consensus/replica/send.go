@@ -191,7 +191,7 @@ func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.Site
 		proposals := k.takeProposals(first, s.getCount(), s.getProposal)
 		c.proposals[index] = first - 1 + sequence(len(proposals))
 		if len(proposals) > 0 {
-			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{proposalID{e.number, s.id, first}, proposals})
+			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{first: proposalID{e.number, s.id, first}, proposals: proposals})
 		}
 	}
 }

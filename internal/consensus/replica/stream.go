@@ -93,6 +93,11 @@ type proposal struct {
 	keyStates      []*keyState // of the keys that it does not own, while it is pending
 	offset         LogOffset   // no later than the record that stores the proposal
 	prefetchTicket PrefetchTicket
+
+	// frame is nil unless the archive will keep the received message, which has the body at bodyStart. The last
+	// proposal of a frame accounts for its otherFrameBytes.
+	frame                      []byte
+	bodyStart, otherFrameBytes uint32
 }
 
 func (p *proposal) getPosition() order.Position {

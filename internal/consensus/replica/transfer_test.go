@@ -23,7 +23,7 @@ func sendChunk(t *testing.T, sender *transferLink, p *proposal) *Message {
 	t.Helper()
 	var message Message
 	if sent, _ := sender.splitProposal(p, testChunkBytes, 1, 0); sent != nil {
-		message.proposalRuns = []proposalRun{{p.getID(), []*proposal{sent}}}
+		message.proposalRuns = []proposalRun{{first: p.getID(), proposals: []*proposal{sent}}}
 	}
 	message.transfers = sender.finishSection(0)
 	decoded, err := DecodeMessage(appendEncoded(nil, &message, format{3}.serializeMessage), 3)

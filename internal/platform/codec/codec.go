@@ -33,6 +33,9 @@ func (c *Coder) IsDecoding() bool { return c.isDecoding }
 // GetBytes returns an encoder's output, or a decoder's remaining input.
 func (c *Coder) GetBytes() []byte { return c.buffer[c.offset:] }
 
+// GetOffset returns the number of bytes that a decoder has consumed.
+func (c *Coder) GetOffset() int { return c.offset }
+
 func (c *Coder) countRemaining() int { return len(c.buffer) - c.offset }
 
 // Fail records a decoding error, unless one is recorded already.
