@@ -7,7 +7,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 const (
@@ -21,9 +20,8 @@ const (
 )
 
 type receivedMessage struct {
-	from      knowledge.Site
-	message   *replica.Message
-	byteCount int
+	from    knowledge.Site
+	encoded []byte
 }
 
 // inputs is one batch of work for the loop.
@@ -51,7 +49,7 @@ type inbox struct {
 func (i *inbox) addMessage(received receivedMessage) {
 	i.mutex.Lock()
 	if len(i.queued.messages) < maxQueuedMessages && i.messageBytes < maxQueuedMessageBytes {
-		i.messageBytes += received.byteCount
+		i.messageBytes += len(received.encoded)
 		i.queued.messages = append(i.queued.messages, received)
 	}
 	i.mutex.Unlock()
@@ -119,7 +117,7 @@ func (i *inbox) swapInputs(batch *inputs, maxMessageBytes int, hasMachine bool) 
 	}
 	takenCount, byteCount := 0, 0
 	for ; takenCount < len(batch.messages) && byteCount < maxMessageBytes; takenCount++ {
-		byteCount += batch.messages[takenCount].byteCount
+		byteCount += len(batch.messages[takenCount].encoded)
 	}
 	i.messageBytes -= byteCount
 	i.queued.messages = append(i.queued.messages, batch.messages[takenCount:]...)

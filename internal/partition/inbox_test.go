@@ -56,14 +56,18 @@ func TestMessagesBeyondTheByteLimitStayQueuedInOrder(t *testing.T) {
 	isWoken := false
 	queue := &inbox{wakeLoop: func() { isWoken = true }}
 	for _, byteCount := range []int{60, 50, 300, 10} {
-		queue.addMessage(receivedMessage{byteCount: byteCount})
+		queue.addMessage(receivedMessage{encoded: make([]byte, byteCount)})
 	}
 	var batch inputs
-	for step, expected := range [][]receivedMessage{{{byteCount: 60}, {byteCount: 50}}, {{byteCount: 300}}, {{byteCount: 10}}} {
+	for step, expected := range [][]int{{60, 50}, {300}, {10}} {
 		isWoken = false
 		hasRemainder, isLast := queue.swapInputs(&batch, 100, true), step == 2
-		if !slices.Equal(batch.messages, expected) || hasRemainder == isLast || isWoken == isLast {
-			t.Errorf("step %d took %v, with hasRemainder %t and isWoken %t; expected %v and %t", step, batch.messages, hasRemainder, isWoken, expected, !isLast)
+		var byteCounts []int
+		for _, received := range batch.messages {
+			byteCounts = append(byteCounts, len(received.encoded))
+		}
+		if !slices.Equal(byteCounts, expected) || hasRemainder == isLast || isWoken == isLast {
+			t.Errorf("step %d took %v, with hasRemainder %t and isWoken %t; expected %v and %t", step, byteCounts, hasRemainder, isWoken, expected, !isLast)
 		}
 	}
 }
@@ -73,7 +77,7 @@ func TestInboxBoundsTheBytesOfItsMessages(t *testing.T) {
 	queue := &inbox{wakeLoop: func() {}}
 	for range 2 {
 		for range 2 * expectedCount {
-			queue.addMessage(receivedMessage{byteCount: maxQueuedMessageBytes / expectedCount})
+			queue.addMessage(receivedMessage{encoded: make([]byte, maxQueuedMessageBytes/expectedCount)})
 		}
 		if count := len(queue.queued.messages); count != expectedCount {
 			t.Errorf("%d messages are queued, expected %d", count, expectedCount)

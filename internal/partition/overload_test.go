@@ -23,9 +23,8 @@ func TestSaturatedReplicaReportsOverloadUnlessItsPeersAreSilent(t *testing.T) {
 	} {
 		replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
 		p := replicas[0]
-		message, err := replica.DecodeMessage(replicas[1].replica.Step(replica.Clock{Monotonic: now}).Messages[0], len(replicas))
-		testutil.RequireNoError(t, err)
-		p.replica.Receive(replica.Clock{Monotonic: now - test.silence}, 1, message)
+		message := replicas[1].replica.Step(replica.Clock{Monotonic: now}).Messages[0]
+		testutil.RequireNoError(t, p.replica.Receive(replica.Clock{Monotonic: now - test.silence}, 1, message))
 		p.now.Monotonic = now
 		p.admission.recordStep(now-test.stepDuration, now, false, 0)
 		p.admission.adjustLimit(false, p.replica.ShareStepDelay, p.replica.GetLinkDelay)

@@ -238,7 +238,9 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		call()
 	}
 	for _, received := range batch.messages {
-		p.replica.Receive(now, received.from, received.message)
+		if err := p.replica.Receive(now, received.from, received.encoded); err != nil {
+			p.options.Logger.Error("dropped a replica message", "from", p.getNamedCluster().Sites[received.from].Name, "error", err)
+		}
 	}
 	p.startArrivals(batch.submissions, hasExecuted)
 	if p.replica.DetectBurst(now) {
@@ -313,14 +315,9 @@ func (p *Partition) readClock() replica.Clock {
 	return now
 }
 
-// Receive decodes a message from the replica at a site and queues it. It keeps encoded.
-func (p *Partition) Receive(from knowledge.Site, encoded []byte) error {
-	message, err := replica.DecodeMessage(encoded, len(p.options.Cluster.Sites))
-	if err != nil {
-		return err
-	}
-	p.inbox.addMessage(receivedMessage{from, message, len(encoded)})
-	return nil
+// Receive queues a message from the replica at a site. It keeps encoded.
+func (p *Partition) Receive(from knowledge.Site, encoded []byte) {
+	p.inbox.addMessage(receivedMessage{from, encoded})
 }
 
 // callOnLoop runs call on the loop and returns its error. If ctx ends first, call may still run.

@@ -52,9 +52,7 @@ func newReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 			Site: site, Cluster: network.Cluster, Machine: stateMachine, Log: log, ProofFile: openProofFile(t), Logger: logger,
 			Monitor: &freezableMonitor{Monitor: clock.NewMonitor(probes, network.Cluster, self, peers, nil)}, Metrics: NewMetrics(prometheus.NewRegistry()),
 			Send: func(to knowledge.Site, message []byte) {
-				if err := replicas[to].Receive(site, bytes.Clone(message)); err != nil {
-					t.Error(err)
-				}
+				replicas[to].Receive(site, bytes.Clone(message))
 			},
 		}, checkpoint, nil)
 		testutil.RequireNoError(t, err)

@@ -48,11 +48,9 @@ func (c *benchmarkCluster) runRound(b *testing.B) {
 			distance, encoded := max(to-from, from-to), slices.Clone(encoded)
 			arrival := &c.deliveries[(c.round+10*min(distance, benchmarkSiteCount-distance)+10)%len(c.deliveries)]
 			*arrival = append(*arrival, func() {
-				message, err := DecodeMessage(encoded, benchmarkSiteCount)
-				if err != nil {
+				if err := c.replicas[to].Receive(c.now, knowledge.Site(from), encoded); err != nil {
 					b.Fatal(err)
 				}
-				c.replicas[to].Receive(c.now, knowledge.Site(from), message)
 			})
 		}
 		r.NotifySynced(LogOffset(c.round))

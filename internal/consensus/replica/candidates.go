@@ -89,6 +89,7 @@ func (s *scheduler) cancelPrefetchWaits() (isCanceled bool) {
 func (s *scheduler) clearByEarlyVotes(visibleLimit order.Timestamp) (clearedCount uint64) {
 	s.uncleared = slices.DeleteFunc(s.uncleared, func(p *proposal) bool {
 		if p.state != stateCommitted || !s.positions.frontier.IsBefore(p.getPosition()) {
+			p.isUncleared = false
 			return true
 		}
 		if p.timestamp > visibleLimit {
@@ -96,7 +97,7 @@ func (s *scheduler) clearByEarlyVotes(visibleLimit order.Timestamp) (clearedCoun
 		}
 		// Early votes exclude neither a global proposal, which has other keys, nor one of an earlier epoch.
 		if !s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition()) && !isSlotWide(p.keys) && p.isClearedByEarlyVotes() {
-			p.isCleared = true
+			p.isCleared, p.isUncleared = true, false
 			s.offerCandidate(p)
 			clearedCount++
 		}

@@ -48,7 +48,7 @@ func (f format) serializeCheckpointMetadata(c *codec.Coder, m *checkpointMetadat
 // DecodeCheckpointSummary returns the summary in the metadata of a checkpoint. It is zero if the metadata has none.
 func DecodeCheckpointSummary(metadata []byte, siteCount int) (CheckpointSummary, error) {
 	var decoded checkpointMetadata
-	err := decodeInto(metadata, &decoded, format{siteCount}.serializeCheckpointMetadata)
+	err := decodeInto(metadata, &decoded, format{siteCount: siteCount}.serializeCheckpointMetadata)
 	return decoded.summary, err
 }
 

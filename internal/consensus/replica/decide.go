@@ -73,7 +73,7 @@ func (r *Replica) commitProposal(p *proposal) {
 	p.state = stateCommitted
 	r.scheduler.offerCandidate(p)
 	if p.request != nil && p.countVotes().early != 0 {
-		r.scheduler.uncleared = append(r.scheduler.uncleared, p)
+		r.scheduler.uncleared, p.isUncleared = append(r.scheduler.uncleared, p), true
 	}
 }
 

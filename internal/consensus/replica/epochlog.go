@@ -11,6 +11,7 @@ type epochLog struct {
 	retained      []*epoch
 	pastDecisions []decision // of the last discarded epochs, ascending
 	retainedBytes int
+	freeProposals proposalPool
 	issuing       order.Epoch // in which this site proposes
 	// fenced is the highest epoch known to be in use here or at a barrier's replier. Its fences apply.
 	fenced order.Epoch

@@ -9,6 +9,7 @@ import (
 // format codes the structures that messages and log records share, for a cluster of siteCount sites.
 type format struct {
 	siteCount int
+	proposals *proposalPool // for a decoder, or nil
 }
 
 // data is a set of runs of proposals and entries.
@@ -132,11 +133,18 @@ func (f format) serializeProposalID(c *codec.Coder, id *proposalID) {
 func (f format) serializeProposalRun(c *codec.Coder, run *proposalRun) {
 	f.serializeProposalID(c, &run.first)
 	var previous order.Timestamp
-	serializePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
+	if length := codec.Length(c, len(run.proposals)); c.IsDecoding() {
+		run.proposals = make([]*proposal, length)
+	}
+	for index, p := range run.proposals {
+		if c.IsDecoding() {
+			p = f.proposals.allocateProposal()
+			run.proposals[index] = p
+		}
 		codec.Signed(c, &p.timestamp, previous)
 		previous = p.timestamp
 		f.serializeProposalBody(c, p)
-	})
+	}
 	run.endOffset = c.GetOffset()
 }
 

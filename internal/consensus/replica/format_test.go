@@ -125,7 +125,7 @@ func checkImageContent(t *testing.T, image diskImage) {
 
 // A release that writes other bytes must raise the format version, and still open the earlier disks.
 func checkImageEncoding(t *testing.T, image diskImage) {
-	f := format{testSiteCount}
+	f := format{siteCount: testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record
 		if err := decodeInto(encoded, &decoded, f.serializeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.serializeRecord), encoded) {

@@ -23,15 +23,15 @@ func addMessageSeeds(f *testing.F) {
 // FuzzDecodeMessage checks that input is either refused as malformed, or has a stable encoding.
 func FuzzDecodeMessage(f *testing.F) {
 	addMessageSeeds(f)
-	code := format{testSiteCount}.serializeMessage
+	code := format{siteCount: testSiteCount}.serializeMessage
 	f.Fuzz(func(t *testing.T, input []byte) {
-		message, err := DecodeMessage(input, testSiteCount)
+		message, err := decodeTestMessage(input)
 		if err != nil {
 			requireCondition(t, errors.Is(err, codec.ErrMalformed), "the error wraps codec.ErrMalformed")
 			return
 		}
 		encoded := appendEncoded(nil, message, code)
-		if message, err = DecodeMessage(encoded, testSiteCount); err != nil || !bytes.Equal(appendEncoded(nil, message, code), encoded) {
+		if message, err = decodeTestMessage(encoded); err != nil || !bytes.Equal(appendEncoded(nil, message, code), encoded) {
 			t.Fatalf("the encoding %x is not stable; its decoding error is %v", encoded, err)
 		}
 	})
@@ -42,7 +42,7 @@ func FuzzDecodeMessage(f *testing.F) {
 func FuzzReceive(f *testing.F) {
 	addMessageSeeds(f)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		message, err := DecodeMessage(input, testSiteCount)
+		message, err := decodeTestMessage(input)
 		if err != nil {
 			return
 		}
@@ -50,7 +50,7 @@ func FuzzReceive(f *testing.F) {
 		// The header fields that would have the message ignored are taken from a real one.
 		h, previous := &message.header, &b.peers[a.site].header
 		h.cluster, h.member, h.number = previous.cluster, previous.member, previous.number+1
-		b.Receive(b.getClock(), a.site, message)
+		b.receiveMessage(b.getClock(), a.site, message)
 		b.submitRequest("")
 		b.submitRequest("x")
 		for range 3 {

@@ -156,15 +156,22 @@ func (n *testNode) sendTo(receivers ...*testNode) {
 	n.Step(n.getClock())
 	for _, receiver := range receivers {
 		for _, encoded := range n.outboxes[receiver.site] {
-			message, err := DecodeMessage(encoded, testSiteCount)
-			if err != nil {
-				n.network.t.Fatal(err)
-			}
-			receiver.Receive(receiver.getClock(), n.site, message)
+			receiver.receiveEncoded(receiver.getClock(), n.site, encoded)
 			receiver.Step(receiver.getClock())
 		}
 		n.dropMessagesTo(receiver)
 	}
+}
+
+func (n *testNode) receiveEncoded(now Clock, from knowledge.Site, encoded []byte) {
+	if err := n.Receive(now, from, encoded); err != nil {
+		n.network.t.Fatal(err)
+	}
+}
+
+func decodeTestMessage(encoded []byte) (*Message, error) {
+	message := &Message{}
+	return message, format{siteCount: testSiteCount}.decodeMessage(encoded, message)
 }
 
 func (n *testNode) dropMessagesTo(receiver *testNode) { n.outboxes[receiver.site] = nil }

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
@@ -22,19 +23,25 @@ type Message struct {
 	paxos     []paxosMessage
 }
 
-// DecodeMessage decodes an element of Output.Messages. The result aliases encoded. It is safe to call
-// from any goroutine.
-func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
-	message := &Message{}
-	if err := decodeInto(encoded, message, format{siteCount}.serializeMessage); err != nil {
-		return nil, err
+// Receive takes an element of another replica's Output.Messages, and keeps references into it. A malformed one has no effect.
+func (r *Replica) Receive(now Clock, from knowledge.Site, encoded []byte) error {
+	err := format{r.siteCount, &r.epochs.freeProposals}.decodeMessage(encoded, &r.message)
+	if err == nil {
+		r.receiveMessage(now, from, &r.message)
 	}
-	if message.transfers == nil { // Otherwise a payload may continue in a transfer.
+	r.message = Message{}
+	return err
+}
+
+// decodeMessage fills a zero message, which then aliases encoded.
+func (f format) decodeMessage(encoded []byte, message *Message) error {
+	decoder := codec.NewDecoder(encoded)
+	if f.serializeMessage(decoder, message); message.transfers == nil { // Otherwise a payload may continue in a transfer.
 		for index := range message.proposalRuns {
 			message.proposalRuns[index].frame = encoded
 		}
 	}
-	return message, nil
+	return decoder.Finish()
 }
 
 func (f format) serializeMessage(c *codec.Coder, message *Message) {

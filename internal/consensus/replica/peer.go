@@ -136,8 +136,8 @@ func (p *peer) recordObservedVersion(h *header) bool {
 	return true
 }
 
-// Receive takes a message from another site's replica. The replica keeps references into it.
-func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
+// receiveMessage keeps references to the elements of the slices of message, but none to its fields.
+func (r *Replica) receiveMessage(now Clock, from knowledge.Site, message *Message) {
 	p, h := &r.peers[from], &message.header
 	if h.cluster != 0 && r.identity.cluster != 0 && h.cluster != r.identity.cluster {
 		return
@@ -331,7 +331,8 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 			continue
 		}
 		p.sentNumber++
-		message := Message{header: common, paxos: p.outbox}
+		message := &r.message
+		*message = Message{header: common, paxos: p.outbox}
 		h := &message.header
 		h.number, h.resendRequest, h.rejectedBoot, h.rejectedEpoch = p.sentNumber, p.resendRequest, p.rejectedBoot, p.rejectedEpoch
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
@@ -344,11 +345,12 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		if p.sendDelay = r.getSendDelay(site); max(p.sendDelay, p.header.sendDelay) > 0 {
 			p.queuedUntil = r.now.Monotonic + slowLinksMemory
 		}
-		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
-		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.serializeMessage)
+		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, message, budget)
+		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], message, r.format.serializeMessage)
 		p.outbox, p.rejectedBoot, p.rejectedEpoch = nil, 0, 0
 		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.links.connected.Has(site)
 	}
+	r.message = Message{}
 	own := &r.peers[r.site]
 	r.flush.ownPaxosMessages, own.outbox = own.outbox, nil
 }

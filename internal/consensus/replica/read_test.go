@@ -128,9 +128,7 @@ func TestDelayedMessagesDoNotMakeReplicaCurrent(t *testing.T) {
 	resumed.Monotonic, resumed.Timestamp = resumed.Monotonic+pauseDuration, resumed.Timestamp.Add(pauseDuration)
 	for _, sender := range []*testNode{b, c} {
 		for _, encoded := range sender.outboxes[a.site] {
-			message, err := DecodeMessage(encoded, testSiteCount)
-			requireCondition(t, err == nil, "the message is valid")
-			a.Receive(resumed, sender.site, message)
+			a.receiveEncoded(resumed, sender.site, encoded)
 		}
 	}
 	a.Step(resumed)

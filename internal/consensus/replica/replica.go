@@ -43,6 +43,7 @@ type Replica struct {
 	flush             flushPipeline
 	cadence           cadence
 	quiescence        quiescence
+	message           Message  // zero unless one is being received or built
 	hasQueuedMessages bool     // see SetQueuedMessages
 	firstIssuedStream streamID // see issueBacklogs
 

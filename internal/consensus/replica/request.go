@@ -184,7 +184,8 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	}
 	r.scheduler.keys.prefetchSlots(q.Keys)
 	s.assigned++
-	q.attempt = &proposal{
+	q.attempt = r.epochs.freeProposals.allocateProposal()
+	*q.attempt = proposal{
 		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.listAttemptKeys(), payload: payload,
 		stream: s, sequence: s.assigned, request: q,
 	}

@@ -102,7 +102,7 @@ func TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync(t *testing.T) {
 
 func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 	ballot := paxos.Ballot{Round: 1, Proposer: 7}
-	vote := paxos.Vote{Ballot: ballot, Value: appendEncoded(nil, &seal{epoch: 1}, format{testSiteCount}.serializeSeal)}
+	vote := paxos.Vote{Ballot: ballot, Value: appendEncoded(nil, &seal{epoch: 1}, format{siteCount: testSiteCount}.serializeSeal)}
 	for name, kind := range map[string]paxosKind{"promise": kindPrepare, "acceptance": kindAccept} {
 		t.Run(name, func(t *testing.T) {
 			a, b, _ := startNodes(t, buildTestPlan(false))

@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 // sequence numbers the proposals of a stream, from 1.
@@ -75,6 +76,7 @@ type proposal struct {
 	state                    proposalState
 	isRead                   bool
 	isCleared                bool // early votes exclude every unknown conflicting proposal before it
+	isUncleared              bool // it is in scheduler.uncleared
 	isCandidate              bool // it is in scheduler.candidates
 	isInBatch                bool // it is stateExecuted, but its batch has not ended
 	hasConflict              bool
@@ -165,6 +167,9 @@ func (s *stream) getProposalsAfter(number sequence) iter.Seq2[sequence, *proposa
 		for next := max(number, s.base) + 1; next <= s.getCount(); next++ {
 			if !yield(next, s.getProposal(next)) {
 				return
+			}
+			if index := next + proposalLookahead - s.getLastArchived(); index < sequence(len(s.proposals)) {
+				cacheline.Prefetch(&s.proposals[index].timestamp)
 			}
 		}
 	}

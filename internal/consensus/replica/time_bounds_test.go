@@ -229,11 +229,7 @@ func TestTimeBoundsIsJudgedAtItsArrival(t *testing.T) {
 	a.executor.machine, b.executor.machine = &timeBoundsMachine{StateMachine: a.executor.machine, timeBounds: "1"}, machine
 	a.submitRequest("x")
 	a.sendTo()
-	message, err := DecodeMessage(a.outboxes[b.site][0], testSiteCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	b.Receive(b.getClock(), a.site, message)
+	b.receiveEncoded(b.getClock(), a.site, a.outboxes[b.site][0])
 	machine.outdatedTimeBounds = "1"
 	b.sendTo()
 	requireCondition(t, b.epochs.getLatest().getStream(a.site, mainLane).voted[b.site] == 1 && b.counters.Rejections == 0, "site 1 accepted the proposal")

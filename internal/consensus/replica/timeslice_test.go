@@ -130,8 +130,7 @@ func TestFlushIfDueLeavesExecutionToNextStep(t *testing.T) {
 	passCloseDeadline(a, c)
 	for _, sender := range []*testNode{a, c} {
 		for _, encoded := range sender.outboxes[b.site] {
-			message, _ := DecodeMessage(encoded, testSiteCount)
-			b.Receive(b.getClock(), sender.site, message)
+			b.receiveEncoded(b.getClock(), sender.site, encoded)
 		}
 	}
 	requireCondition(t, b.FlushIfDue(b.getClock()) == nil, "no flush starts before its deadline")

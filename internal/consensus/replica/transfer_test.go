@@ -26,7 +26,7 @@ func sendChunk(t *testing.T, sender *transferLink, p *proposal) *Message {
 		message.proposalRuns = []proposalRun{{first: p.getID(), proposals: []*proposal{sent}}}
 	}
 	message.transfers = sender.finishSection(0)
-	decoded, err := DecodeMessage(appendEncoded(nil, &message, format{3}.serializeMessage), 3)
+	decoded, err := decodeTestMessage(appendEncoded(nil, &message, format{siteCount: 3}.serializeMessage))
 	testutil.RequireNoError(t, err)
 	return decoded
 }

@@ -12,7 +12,7 @@ func TrustLog(records [][]byte, siteCount int, current DiskProof) (DiskProof, er
 	trusted := DiskProof{IsTrusted: true}
 	for index, encoded := range slices.Backward(records) {
 		var decoded record
-		if err := decodeInto(encoded, &decoded, format{siteCount}.serializeRecord); err != nil {
+		if err := decodeInto(encoded, &decoded, format{siteCount: siteCount}.serializeRecord); err != nil {
 			return current, err
 		}
 		if index == len(records)-1 {

@@ -2,7 +2,6 @@ package replicaset
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -51,14 +50,10 @@ func (s *Set) ReceiveReplicaFrame(from config.NodeID, frame []byte) {
 	v := s.Views.Load()
 	id, idSize := binary.Uvarint(frame)
 	version, versionSize := binary.Uvarint(frame[max(idSize, 0):])
-	var err error
 	if idSize <= 0 || versionSize <= 0 {
-		err = errors.New("the frame has an invalid header")
+		s.Logger.Error("dropped a replica message", "from", v.Cluster.Nodes[from].Name, "error", "the frame has an invalid header")
 	} else if target, site := v.FindReceiver(placement.PartitionID(id), from, membership.Version(version)); target != nil {
-		err = target.Receive(site, frame[idSize+versionSize:])
-	}
-	if err != nil {
-		s.Logger.Error("dropped a replica message", "from", v.Cluster.Nodes[from].Name, "error", err)
+		target.Receive(site, frame[idSize+versionSize:])
 	}
 	if membership.Version(version) > v.Membership.Version {
 		s.RequestMembership(from)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // maxReorderDelay bounds the extra delay of a reordered or duplicated message.
@@ -141,11 +140,8 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte) {
 
 func (n *Node) receiveMessage(from knowledge.Site, encoded []byte) {
 	n.deliverInput(func() {
-		message, err := replica.DecodeMessage(encoded, len(n.cluster.nodes))
-		if err != nil {
+		if err := n.replica.Receive(n.getClock(), from, encoded); err != nil {
 			n.cluster.failf("site %d cannot decode a message of site %d: %w", n.site, from, err)
-			return
 		}
-		n.replica.Receive(n.getClock(), from, message)
 	})
 }
