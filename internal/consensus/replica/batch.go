@@ -107,6 +107,7 @@ func (r *Replica) finishTask(t *task) {
 		}
 		request.hasConflict, request.usage = p.hasConflict, t.usage
 		request.deliverResult(OutcomeExecuted, t.reply)
+		request.isReusable = !p.isRead && !request.hasUnfinishedPredecessor() && request.unlinkSuccessors()
 		r.resolveAttempt(request, stateExecuted)
 	}
 }

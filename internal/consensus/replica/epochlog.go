@@ -46,7 +46,7 @@ func (l *epochLog) discardProposals(s *stream, count sequence) {
 
 func (l *epochLog) appendProposal(s *stream, added *proposal, offset LogOffset) {
 	added.stream, added.sequence, added.offset = s, s.getCount()+1, offset
-	s.proposals = append(s.proposals, added)
+	s.proposals = appendToQueue(s.proposals, &s.proposalStorage, added)
 	l.retainedBytes += added.getSize()
 }
 

@@ -18,6 +18,13 @@ type data struct {
 	entryRuns    []entryRun
 }
 
+// clearRuns returns empty data with the capacity of d.
+func (d *data) clearRuns() data {
+	clear(d.proposalRuns)
+	clear(d.entryRuns)
+	return data{d.proposalRuns[:0], d.entryRuns[:0]}
+}
+
 // proposalRun is consecutive proposals of one stream.
 type proposalRun struct {
 	first     proposalID

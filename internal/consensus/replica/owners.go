@@ -34,8 +34,9 @@ type ownerTable struct {
 	buckets []ownerBucket // a power of two
 	seed    uint64
 	// arrivals has the proposals from firstNumber on. The element of a resolved one is zero.
-	arrivals    []queuedProposal
-	firstNumber arrivalNumber
+	arrivals       []queuedProposal
+	arrivalStorage []queuedProposal
+	firstNumber    arrivalNumber
 }
 
 func (t *ownerTable) getBucket(hash order.KeyHash) *ownerBucket {
@@ -43,7 +44,7 @@ func (t *ownerTable) getBucket(hash order.KeyHash) *ownerBucket {
 }
 
 func (t *ownerTable) addArrival(added queuedProposal) arrivalNumber {
-	t.arrivals = append(t.arrivals, added)
+	t.arrivals = appendToQueue(t.arrivals, &t.arrivalStorage, added)
 	return t.firstNumber + arrivalNumber(len(t.arrivals)-1)
 }
 

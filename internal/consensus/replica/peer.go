@@ -332,7 +332,7 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		}
 		p.sentNumber++
 		message := &r.message
-		*message = Message{header: common, paxos: p.outbox}
+		*message = Message{header: common, data: r.spareRuns, paxos: p.outbox}
 		h := &message.header
 		h.number, h.resendRequest, h.rejectedBoot, h.rejectedEpoch = p.sentNumber, p.resendRequest, p.rejectedBoot, p.rejectedEpoch
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
@@ -347,6 +347,7 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		}
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, message, budget)
 		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], message, r.format.serializeMessage)
+		r.spareRuns = message.clearRuns()
 		p.outbox, p.rejectedBoot, p.rejectedEpoch = nil, 0, 0
 		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.links.connected.Has(site)
 	}

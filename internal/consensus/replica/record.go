@@ -59,6 +59,7 @@ func (r *Replica) encodeRecord() {
 		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.flush.syncedOffset), r.flush.rewrite.finishedOffset)
 	}
 	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.serializeRecord)
+	r.spareRuns = stored.clearRuns()
 }
 
 func (r *Replica) buildMetadata() *metadata {

@@ -44,6 +44,7 @@ type Replica struct {
 	cadence           cadence
 	quiescence        quiescence
 	message           Message  // zero unless one is being received or built
+	spareRuns         data     // empty, for the next message or record
 	hasQueuedMessages bool     // see SetQueuedMessages
 	firstIssuedStream streamID // see issueBacklogs
 

@@ -47,7 +47,7 @@ type request struct {
 	wasOffloaded bool
 	// usage is zero unless IsMeasured.
 	usage Usage
-	// isReusable marks a finished barrier read to which only timeouts refers.
+	// isReusable marks a finished write or barrier read to which only timeouts refers.
 	isReusable bool
 	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
 }

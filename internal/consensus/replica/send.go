@@ -154,6 +154,7 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 
 // collectUnstoredData returns the proposals and entries that are not in a log record yet, and their approximate size.
 func (r *Replica) collectUnstoredData() (unstored data, size int) {
+	unstored = r.spareRuns
 	collector := collector{data: &unstored, budget: math.MaxInt}
 	for _, e := range r.epochs.retained {
 		collector.collectRuns(e, &e.cursors[r.site], knowledge.NewFullSiteSet(r.siteCount))
@@ -188,7 +189,10 @@ func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.Site
 		}
 		k.needsBase = k.needsBase || c.proposals[index] < s.base
 		first := max(c.proposals[index], s.base) + 1
-		proposals := k.takeProposals(first, s.getCount(), s.getProposal)
+		proposals := k.takeSuffix(s, first)
+		if proposals == nil {
+			proposals = k.takeProposals(first, s.getCount(), s.getProposal)
+		}
 		c.proposals[index] = first - 1 + sequence(len(proposals))
 		if len(proposals) > 0 {
 			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{first: proposalID{e.number, s.id, first}, proposals: proposals})
@@ -223,6 +227,22 @@ const entryWireBytes = 96
 
 // getWireSize approximates the encoded size of a proposal.
 func getWireSize(keys []order.KeyHash, payload []byte) int { return len(payload) + 16*len(keys) }
+
+// takeSuffix returns the proposals of s from first on without a copy, or nil if any is archived, large or beyond the budget.
+func (k *collector) takeSuffix(s *stream, first sequence) []*proposal {
+	if first <= s.getLastArchived() {
+		return nil
+	}
+	suffix, budget := s.proposals[first-1-s.getLastArchived():], k.budget
+	for _, p := range suffix {
+		if budget <= 0 || len(p.payload) > maxUnsplitBytes {
+			return nil
+		}
+		budget -= getWireSize(p.keys, p.payload)
+	}
+	k.budget = budget
+	return suffix
+}
 
 // takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it, unless its payload is large.
 func (k *collector) takeProposals(first, last sequence, getProposal func(sequence) *proposal) []*proposal {

@@ -123,10 +123,11 @@ type stream struct {
 	hasWitnesses bool
 
 	// archive and then proposals hold sequences base+1 onwards, without gaps. Those up to base are below the truncation position.
-	base          sequence
-	archive       []archiveChunk
-	archivedCount sequence // in archive
-	proposals     []*proposal
+	base            sequence
+	archive         []archiveChunk
+	archivedCount   sequence // in archive
+	proposals       []*proposal
+	proposalStorage []*proposal
 	// Every proposal at or below horizon is held, or excluded, or was never issued.
 	horizon order.Timestamp
 	// voted has the last sequence on which each site's integrated vote log votes.
