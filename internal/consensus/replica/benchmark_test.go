@@ -28,7 +28,7 @@ type benchmarkCluster struct {
 	deliveries [64][]func()
 }
 
-func (c *benchmarkCluster) runRound(b *testing.B) {
+func (c *benchmarkCluster) runRound(b testing.TB) {
 	const interval = 2 * time.Millisecond
 	c.round, c.now = c.round+1, Clock{Monotonic: c.now.Monotonic + interval, Timestamp: c.now.Timestamp.Add(interval)}
 	due := &c.deliveries[c.round%len(c.deliveries)]
@@ -57,8 +57,8 @@ func (c *benchmarkCluster) runRound(b *testing.B) {
 	}
 }
 
-// BenchmarkBookingShare measures replication without execution, at 31,500 writes/s and 84,000 reads/s of simulated time.
-func BenchmarkBookingShare(b *testing.B) {
+// startBookingShare returns a cluster, and a function that runs one round at 31,500 writes/s and 84,000 reads/s of simulated time.
+func startBookingShare(b testing.TB) (*benchmarkCluster, func()) {
 	const writesPerRound, readsPerRound = 9, 24
 	c, lastID := &benchmarkCluster{now: Clock{Timestamp: order.Timestamp(time.Hour)}}, uint64(0)
 	for site := range c.replicas {
@@ -72,7 +72,7 @@ func BenchmarkBookingShare(b *testing.B) {
 	}
 	random, payload := rand.New(rand.NewPCG(1, 1)), make([]byte, 220)
 	shows, drawKey := rand.NewZipf(random, 1.01, 3, 600), func() order.KeyHash { return order.KeyHash(random.Uint64()) }
-	for b.Loop() {
+	return c, func() {
 		for _, r := range c.replicas {
 			for index := range writesPerRound + readsPerRound {
 				request := Request{Session: SessionID{1, random.Uint64N(300)}, IsRead: true, Keys: []order.KeyHash{drawKey()}, Payload: payload, Done: func(Result) {}}
@@ -86,6 +86,14 @@ func BenchmarkBookingShare(b *testing.B) {
 			}
 		}
 		c.runRound(b)
+	}
+}
+
+// BenchmarkBookingShare measures replication without execution.
+func BenchmarkBookingShare(b *testing.B) {
+	c, runLoadedRound := startBookingShare(b)
+	for b.Loop() {
+		runLoadedRound()
 	}
 	b.ReportMetric(float64(b.Elapsed())/benchmarkSiteCount/float64(max(c.replicas[0].counters.Executions, 1)), "ns/write")
 }

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestAppendToQueueKeepsTheOrderAndNoRemovedElement(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var queue, storage, expected []int
+		for step, addedCount := range rapid.SliceOf(rapid.IntRange(0, 500)).Draw(t, "addedCounts") {
+			for index := range addedCount {
+				element := 1 + 1000*step + index
+				queue, expected = appendToQueue(queue, &storage, element), append(expected, element)
+			}
+			removedCount := rapid.IntRange(0, len(queue)).Draw(t, "removedCount")
+			clear(queue[:removedCount])
+			queue, expected = queue[removedCount:], expected[removedCount:]
+			stored := slices.DeleteFunc(slices.Clone(storage), func(element int) bool { return element == 0 })
+			if !slices.Equal(queue, expected) || !slices.Equal(stored, expected) {
+				t.Fatalf("the queue has %v and its storage %v; expected %v", queue, stored, expected)
+			}
+		}
+	})
+}
+
+func TestListedProposalIsNotReused(t *testing.T) {
+	var pool proposalPool
+	for _, p := range []proposal{{isCandidate: true}, {isUncleared: true}, {isInBatch: true}, {prefetchTicket: deferredTicket}, {request: &request{}}} {
+		if pool.releaseProposal(&p); len(pool) > 0 {
+			t.Fatalf("the pool takes %+v; expected it to stay empty", p)
+		}
+	}
+}
+
+func TestArchiveKeepsOnlyAFrameThatProposalsFill(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	payloads := []string{strings.Repeat("x", 2000), "short", strings.Repeat("y", 3000), "last"}
+	s := b.epochs.getLatest().getStream(a.site, mainLane)
+	var frames [][]byte
+	for _, payload := range payloads {
+		a.submitRequest(payload)
+		a.sendTo()
+		frames = append(frames, a.outboxes[b.site][0])
+		exchangeMessages(a, b, c)
+	}
+	b.epochs.archiveProposals(b.positions.stable, nil)
+	requireCondition(t, s.archivedCount == 3 && len(b.epochs.freeProposals) > 0, "three proposals are archived, and their objects released")
+	for index, expected := range payloads[:s.archivedCount] {
+		number := sequence(index + 1)
+		chunk, _ := s.findArchived(number)
+		isFrame := &chunk.bodies[0] == &frames[index][0]
+		if p := s.getProposal(number); string(p.payload) != expected || len(p.keys) != 1 || p.keys[0] != 1 || isFrame == (expected == "short") {
+			t.Errorf("proposal %d has keys %v, payload %.8q and isFrame=%t; expected key 1 and %.8q", number, p.keys, p.payload, isFrame, expected)
+		}
+		if isFrame && chunk.overheadBytes <= chunkOverheadBytes {
+			t.Errorf("the chunk of proposal %d counts %d bytes of overhead; expected the frame's header too", number, chunk.overheadBytes)
+		}
+	}
+}
+
+func TestSteadyStateAllocatesLittleBesideTheFrames(t *testing.T) {
+	const roundCount, maxBytesPerWrite = 400, 640
+	c, runLoadedRound := startBookingShare(t)
+	var byteCounts, writeCounts [2]uint64
+	for period := range byteCounts {
+		for range roundCount {
+			runLoadedRound()
+		}
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		byteCounts[period], writeCounts[period] = statistics.TotalAlloc, c.replicas[0].counters.Executions
+	}
+	if size := (byteCounts[1] - byteCounts[0]) / (writeCounts[1] - writeCounts[0]) / benchmarkSiteCount; size > maxBytesPerWrite {
+		t.Errorf("a write allocates %d bytes at each replica; expected at most %d", size, maxBytesPerWrite)
+	}
+}
