@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -161,7 +163,12 @@ func (f format) serializeProposalBody(c *codec.Coder, p *proposal) {
 	}
 	codec.Bool(c, &p.isRead)
 	codec.Slice(c, &p.predecessors, f.serializeProposalID)
-	codec.FixedSlice(c, &p.keys)
+	if keyCount := codec.Length(c, len(p.keys)); c.IsDecoding() {
+		p.keys = slices.Grow(p.inlineKeys[:0], keyCount)[:keyCount:keyCount]
+	}
+	for index := range p.keys {
+		codec.Fixed(c, &p.keys[index])
+	}
 	codec.Bytes(c, &p.payload)
 }
 

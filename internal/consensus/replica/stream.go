@@ -56,6 +56,9 @@ const (
 // proposalOverheadBytes approximates the memory of a proposal apart from its payload.
 const proposalOverheadBytes = 256
 
+// inlineKeyCount makes a proposal fill four cache lines.
+const inlineKeyCount = 6
+
 // tally is the sites whose integrated vote logs accept a proposal, and those that do so with an early vote.
 type tally struct {
 	accepted, early knowledge.SiteSet
@@ -100,6 +103,8 @@ type proposal struct {
 	// proposal of a frame accounts for its otherFrameBytes.
 	frame                      []byte
 	bodyStart, otherFrameBytes uint32
+	// inlineKeys backs the keys of most decoded proposals.
+	inlineKeys [inlineKeyCount]order.KeyHash
 }
 
 func (p *proposal) getPosition() order.Position {

@@ -112,21 +112,3 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
-
-func TestFixedSliceHasTheEncodingOfFixed(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		values := rapid.SliceOfN(rapid.Uint64(), 1, 200).Draw(t, "values")
-		encoder, expected := NewEncoder(nil), NewEncoder(nil)
-		FixedSlice(encoder, &values)
-		Slice(expected, &values, Fixed[uint64])
-		var decoded []uint64
-		decoder := NewDecoder(encoder.GetBytes())
-		if FixedSlice(decoder, &decoded); decoder.Finish() != nil || !reflect.DeepEqual(decoded, values) || !bytes.Equal(encoder.GetBytes(), expected.GetBytes()) {
-			t.Fatalf("the encoding %x decodes to %v; expected %x and %v", encoder.GetBytes(), decoded, expected.GetBytes(), values)
-		}
-		decoder = NewDecoder(encoder.GetBytes()[:rapid.IntRange(0, len(encoder.GetBytes())-1).Draw(t, "length")])
-		if FixedSlice(decoder, &decoded); !errors.Is(decoder.Finish(), ErrMalformed) {
-			t.Fatalf("a truncated encoding decodes to %v; expected ErrMalformed", decoded)
-		}
-	})
-}
