@@ -27,6 +27,8 @@ type admission struct {
 	pacer                       slotPacer
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
+	// reservedCost may start beyond the limit. It grows by minSlotShare of each execution.
+	reservedCost float64
 	// rewrittenKeys and dryRunCost hold the results of chargeDryRun for the writes in flight.
 	rewrittenKeys command.ChargedKeys
 	dryRunCost    int
@@ -63,6 +65,9 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		switch {
 		case a.getAvailableCost() > 0 && !a.queue.hasSession(next.session) && a.pacer.canStart(now, next.operation.Slot):
 			chargeAndStart(next)
+		case a.canUseReserve(next):
+			a.reservedCost -= float64(next.cost)
+			chargeAndStart(next)
 		case a.queue.hasCapacity(next, a.getQueueLength(now)):
 			a.queue.pushSubmission(next)
 		default:
@@ -72,10 +77,18 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	a.pacer.hasDelayed = a.pacer.hasDelayed || a.queue.waitingCount > 0
 }
 
+// canUseReserve reports whether submitted may pass the other slots' operations that wait for saturated processors. After a
+// decrease of the limit, no operation starts for longer than getMaxWait.
+func (a *admission) canUseReserve(submitted *submission) bool {
+	return float64(submitted.cost) <= a.reservedCost && (a.isBehind || a.isOverloaded()) && !a.isLagging() && a.queue.waitingCount > 0 &&
+		a.queue.slots[submitted.operation.Slot] == nil && !a.queue.hasSession(submitted.session)
+}
+
 // finishRequest follows the execution of a request.
 func (a *admission) finishRequest(cost int) {
 	a.slowStart.recordExecution(cost)
 	a.pacer.finishedCost += cost
+	a.reservedCost = min(a.reservedCost+minSlotShare*float64(cost), minLimit)
 	a.releaseCost(cost)
 }
 

@@ -224,3 +224,17 @@ func TestAdmissionCountsKeysAndBytes(t *testing.T) {
 		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), initialLimit/1024)
 	}
 }
+
+func TestQuietSlotStartsWhileSaturatedProcessorsExceedTheLimit(t *testing.T) {
+	d := admissionDriver{leavesWork: true}
+	d.runSteps(2*targetStepDelay, maxBusyPeriod, initialLimit)
+	const expectedCount = 2
+	d.finishRequest(expectedCount / minSlotShare)
+	d.started = nil
+	for slot := range uint16(2 * expectedCount) {
+		d.operation.Slot = slot
+		if d.runSteps(time.Millisecond, 0, 1); len(d.started) != min(int(slot), expectedCount) {
+			t.Fatalf("%d operations have started after that on slot %d; expected only those on slots 1 to %d", len(d.started), slot, expectedCount)
+		}
+	}
+}

@@ -13,7 +13,7 @@ const (
 	targetCongestion = 0.35
 	// slotRateGain is the relative change of the rate in one window, for each unit of deviation from targetCongestion.
 	slotRateGain = 0.1
-	// The rate does not fall while the started cost is below drainingRatio of the finished cost, since the backlog is then shrinking.
+	// A backlog shrinks fast enough if drainingRatio of the finished cost starts. A lower rate would idle the replicas afterwards.
 	drainingRatio = 0.85
 	// A slot may always have minSlotShare of the started cost. An overload by many slots is thus left to the limiter.
 	minSlotShare = 0.125
@@ -78,12 +78,14 @@ func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64)
 	if isSaturated || hasDelayed {
 		s.pacingEnd = now + maxAdmissionWait
 	}
-	switch {
+	switch drainingRate := drainingRatio * s.finishRate; {
 	case now >= s.pacingEnd:
 		s.nextStartTimes = nil
 	case s.nextStartTimes == nil:
 		s.nextStartTimes, s.slotRate = new([slotmap.SlotCount]time.Duration), s.finishRate
-	case congestion < targetCongestion || s.startRate > drainingRatio*s.finishRate || s.slotRate > s.finishRate:
+	case max(s.startRate, s.slotRate) < drainingRate:
+		s.slotRate += rateSmoothing * (drainingRate - max(s.startRate, s.slotRate))
+	default:
 		s.slotRate *= 1 + slotRateGain*(targetCongestion-congestion)
 	}
 	var reportedRate uint32
