@@ -1,9 +1,12 @@
 package command_test
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
 func TestLimitsOfCollectionCommands(t *testing.T) {
@@ -68,6 +71,24 @@ func TestMemberScansReturnEachMemberOnce(t *testing.T) {
 		}
 		if slices.Sort(scanned); stepCount != 100 || !slices.Equal(scanned, sortWords(expected)) {
 			t.Errorf("%sSCAN returns %d elements in %d steps, expected each member once in 100 steps", key, len(scanned), stepCount)
+		}
+	}
+}
+
+// A panic or a malformed reply for any arguments would affect every replica.
+func TestExtremeArgumentsGetOneWellFormedReply(t *testing.T) {
+	extremeWords := strings.Split("9223372036854775807,-9223372036854775808,-9223372036854775807,4611686018427387904,2147483648,-1,0,,(,[,#,i,nan,-inf,1e308,{t}0", ",")
+	for _, templates := range templatesByFamily {
+		database, random := newDatabase(t), newGenerator(1, 3)
+		for range *differentialSeeds * 50 {
+			arguments := random.generateCommand(slices.Concat(templates, templates, templates, mixedTemplates))
+			if len(arguments) > 2 && random.IntN(2) == 0 {
+				arguments[2+random.IntN(len(arguments)-2)] = []byte(extremeWords[random.IntN(len(extremeWords))])
+			}
+			reply := resp.RESP2.AppendReply(nil, []byte(database.runCommand(arguments)))
+			if first, err := resp.NewReplyReader(bytes.NewReader(reply)).ReadEncoded(); err != nil || len(first) != len(reply) {
+				t.Fatalf("%.30q: reply %.200q with error %v, expected exactly one value", arguments, reply, err)
+			}
 		}
 	}
 }
