@@ -98,21 +98,27 @@ func getResourceUsage(b *testing.B) (usage syscall.Rusage) {
 	return usage
 }
 
+// openPreloadedMachine stores -load.keys keys in directory unless it has keys, and reports the duration of its opening.
+func openPreloadedMachine(b *testing.B, directory string, compileWrite func(key int) command.Operation) *driver {
+	openTime := time.Now()
+	d := openLoadMachine(b, directory)
+	if d.GetKeyCount() == 0 {
+		d.preloadKeys(*loadKeyCount, compileWrite)
+		testutil.RequireNoError(b, d.Close())
+		openTime = time.Now()
+		d = openLoadMachine(b, directory)
+	}
+	b.ReportMetric(time.Since(openTime).Seconds(), "open-s")
+	return d
+}
+
 // BenchmarkFullLoad restarts a preloaded replica and paces it at 30,000 writes and 11,000 reads a
 // second. Commands are prefetched 100 ms before they run, and the machine is checkpointed every
 // 20 ms, submits its rows every 100 ms and is flushed every 4 s. The CPU time excludes that of compiling commands.
 // Use -benchtime=1x and the -load flags.
 func BenchmarkFullLoad(b *testing.B) {
 	directory, generator := cmp.Or(*loadDirectory, b.TempDir()), newLoadGenerator(b)
-	openTime := time.Now()
-	d := openLoadMachine(b, directory)
-	if d.GetKeyCount() == 0 {
-		d.preloadKeys(*loadKeyCount, generator.compileSet)
-		testutil.RequireNoError(b, d.Close())
-		openTime = time.Now()
-		d = openLoadMachine(b, directory)
-	}
-	b.ReportMetric(time.Since(openTime).Seconds(), "open-s")
+	d := openPreloadedMachine(b, directory, generator.compileSet)
 
 	var prefetched [prefetchTicks + 1][]command.Operation
 	var loopTime, generatorTime time.Duration
@@ -133,12 +139,17 @@ func BenchmarkFullLoad(b *testing.B) {
 	flushAndWait(d.Machine)
 
 	slices.Sort(tickTimes)
-	writeCount, usage := float64(len(tickTimes)*writesPerTick), getResourceUsage(b)
+	writeCount := float64(len(tickTimes) * writesPerTick)
 	b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU-generatorTime).Microseconds())/writeCount, "cpu-µs/write")
 	b.ReportMetric(float64(loopTime.Microseconds())/writeCount, "loop-µs/write")
 	b.ReportMetric(float64(tickTimes[len(tickTimes)*99/100].Microseconds()), "p99-µs/tick")
 	b.ReportMetric(float64(tickTimes[len(tickTimes)*999/1000].Microseconds()), "p99.9-µs/tick")
 	b.ReportMetric(float64(tickTimes[len(tickTimes)-1].Microseconds()), "max-µs/tick")
+	reportDiskAndMemory(b, startUsage, writeCount)
+}
+
+func reportDiskAndMemory(b *testing.B, startUsage syscall.Rusage, writeCount float64) {
+	usage := getResourceUsage(b)
 	// These two have the units of Linux.
 	b.ReportMetric(float64(usage.Oublock-startUsage.Oublock)*512/writeCount, "disk-B/write")
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-MiB")
