@@ -1,6 +1,6 @@
 package main
 
-// flushMutations breaks each rule by which the store omits a tombstone or skips a table.
+// flushMutations breaks each rule by which the store omits a tombstone, skips a table or picks a compaction.
 var flushMutations = []mutation{
 	{"flush: the tombstone of a stored index row is omitted", "storage/store/flush.go",
 		"return bytes.Compare(key, f.gapEnd) < 0", "return bytes.Compare(key, f.gapEnd) <= 0",
@@ -14,4 +14,7 @@ var flushMutations = []mutation{
 	{"flush: a read of an index row skips tables", "storage/store/lookup.go",
 		"if isIndexKey(g.store, key) {", "if false {",
 		"storage/store.TestEvictedRowsAndIndexMatchMapAcrossFlushesAndRestarts"},
+	{"compaction: Pebble's picks starve a manual one", "storage/store/generation.go",
+		"2 * eagerSublevels", "8",
+		"storage/store.TestCompactionOfAllLevelsEndsUnderLoad"},
 }

@@ -18,10 +18,9 @@ const (
 	maxDeferredSublevels = 64
 	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
 	deferrableBytes = 512 << 20
-	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction.
+	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction. Pebble picks no
+	// shallower level 0 by itself, because its own picks precede a manual compaction, and would starve that under load.
 	eagerSublevels = 32
-	// minSublevels is the depth below which Pebble compacts no level 0, whatever its size.
-	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.
 	maxSublevels = 4 * maxDeferredSublevels
 )
@@ -81,15 +80,16 @@ func (c *compactionScheduler) runWorker(g *generation) {
 			garbageDebt = c.computeGarbageDebt(database, slices.Concat(levels...))
 			nextGarbageTime = checkTime.Add(min(garbageDelayFactor*time.Since(checkTime), maxGarbageDelay))
 		}
-		debt := max(c.computeDebt(database), garbageDebt)
+		level0Debt, lowerDebt := c.computeDebts(database)
+		debt := max(level0Debt, lowerDebt, garbageDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(levels[lastLevel])
-			if garbageDebt >= 1 && !isReclaiming && !c.isReclaiming.Swap(true) {
+			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
+			if (garbageDebt >= 1 || level0Debt >= 1 && !isCompacting) && !isReclaiming && !c.isReclaiming.Swap(true) {
 				c.worker.Go(func() { c.reclaimGarbage(ctx, g) })
 			}
-			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
 		}
 		select {
 		case <-c.requests:
@@ -102,7 +102,7 @@ func (c *compactionScheduler) runWorker(g *generation) {
 	}
 }
 
-// reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
+// reclaimGarbage requests manual compactions of all levels, because Pebble picks none for a level 0 below eagerSublevels.
 func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation) {
 	c.store.stopOnError(g.requestRewrites())
 	if err := g.database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
@@ -120,13 +120,12 @@ func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble
 	return levels
 }
 
-func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
+func (c *compactionScheduler) computeDebts(database *pebble.DB) (level0Debt, lowerDebt compactionDebt) {
 	levels := &database.Metrics().Levels
 	var lowerBytes int64
-	var debt compactionDebt
 	for level := 1; level <= lastLevel; level++ {
 		if lowerBytes += levels[level].TablesSize; level < lastLevel {
-			debt = max(debt, compactionDebt(levels[level].FillFactor))
+			lowerDebt = max(lowerDebt, compactionDebt(levels[level].FillFactor))
 		}
 	}
 	dueSublevels := maxDeferredSublevels
@@ -135,7 +134,7 @@ func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
 	}
 	// Spans come from the last level, so a level 0 that outgrew it would consist of tables that cross them.
 	dueBytes := max(lowerBytes/2, deferrableBytes)
-	return max(debt, compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes))
+	return max(compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes)), lowerDebt
 }
 
 func (c *compactionScheduler) Register(int, pebble.DBForCompaction) {}

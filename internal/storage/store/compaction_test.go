@@ -2,10 +2,13 @@ package store
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -17,25 +20,63 @@ func countSublevels(s Store) int {
 	return g.countSublevels()
 }
 
+func flushVersions(s Store, count byte) {
+	for version := range count {
+		applyVersion(s, version, 40)
+		s.Flush()
+	}
+}
+
+// Each table overlaps only its neighbors, so level 0 has many sublevels but a depth of 2.
+func TestDueCompactionRunsIfPebblePicksNone(t *testing.T) {
+	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	for index := range maxDeferredSublevels + 1 {
+		writer := tableWriter{generation: g}
+		for offset := range 2 {
+			testutil.RequireNoError(t, writer.addRow(appendRowKey(nil, formatKey(index+offset)), nil, true))
+		}
+		testutil.RequireNoError(t, writer.ingestTables())
+	}
+	testutil.WaitUntil(t, "level 0 is empty", func() bool { return countSublevels(s) == 0 })
+}
+
 func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {
 	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
-	flushVersions := func(count int) {
-		for version := range byte(count) {
-			applyVersion(s, version, 40)
-			s.Flush()
-		}
-	}
-	flushVersions(maxDeferredSublevels) // the first goes to the last level
+	flushVersions(s, maxDeferredSublevels) // the first goes to the last level
 	if count := countSublevels(s); count != maxDeferredSublevels-1 {
 		t.Fatalf("level 0 has %d sublevels, expected %d", count, maxDeferredSublevels-1)
 	}
-	flushVersions(1)
+	flushVersions(s, 1)
 	testutil.WaitUntil(t, "level 0 is empty", func() bool { return countSublevels(s) == 0 })
 	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 1<<20)}}, nil)
-	flushVersions(2 * eagerSublevels)
+	flushVersions(s, 2*eagerSublevels)
 	testutil.WaitUntil(t, "level 0 is below eagerSublevels", func() bool { return countSublevels(s) < eagerSublevels })
 	if !hasVersion(readers["Scan"](s)[:rowCount], 2*eagerSublevels-1) {
 		t.Fatal("the rows do not have the last version")
+	}
+}
+
+// Under a steady load, each compaction lasts for several flushes.
+func TestCompactionOfAllLevelsEndsUnderLoad(t *testing.T) {
+	const flushesPerCompaction, maxCompactionCount = eagerSublevels / 4, 10
+	disk := disktest.New(1)
+	s := openCachedStore(t, disk, testDirectory, nil)
+	flushVersions(s, flushesPerCompaction)
+	var compactionCount atomic.Int64
+	disk.SetHook(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) && compactionCount.Add(1) < maxCompactionCount {
+			flushVersions(s, flushesPerCompaction)
+		}
+		return nil
+	})
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	g.scheduler.isReclaiming.Store(true)
+	g.scheduler.reclaimGarbage(t.Context(), g)
+	if count := compactionCount.Load(); count != 1 {
+		t.Errorf("the rows were rewritten %d times, expected once", count)
 	}
 }
 

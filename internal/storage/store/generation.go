@@ -67,7 +67,7 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       2 * minSublevels,
+		L0CompactionThreshold:       2 * eagerSublevels,
 		L0StopWritesThreshold:       maxSublevels,
 	}
 	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
