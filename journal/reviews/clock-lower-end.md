@@ -49,3 +49,8 @@ A connection with a refusal can be a plain client that sends everything to this 
 
 **[A refused `ONCE`](../bugs/token-records-refusal.md).** It holds: the docs of 482090b allow the resend. I looked for an unrecorded refusal that has an effect, with a script that catches a limit's error and then writes.
 It is recorded and runs once (`TestScriptThatCatchesALimitErrorRunsOnce`).
+
+## A regression of S8
+
+Every row stream waited for a confirmed lower end, so the salvage of a restarted survivor, which has no majority, never returned.
+`TestSalvageWaitsForOpeningSurvivor` showed it; it was not among the 48 simulations that had been selected. A salvage now does not wait, and treats an unconfirmed lower end as unknown.

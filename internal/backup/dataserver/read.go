@@ -160,10 +160,15 @@ func (s *Server) sendRows(ctx context.Context, read replicaRowRead, output io.Re
 }
 
 func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
-	if _, err = s.Monitor.WaitForLowerEnd(ctx); err != nil {
-		return err
+	if read.Survivor == nil { // A salvage has no majority that could confirm the lower end.
+		if _, err = s.Monitor.WaitForLowerEnd(ctx); err != nil {
+			return err
+		}
 	}
 	now, measureAge, unixOffset := s.Monitor.ReadInterval(), s.Monitor.SnapshotAges(), s.Monitor.GetMaxUnixOffset()
+	if now.IsEarliestUnconfirmed {
+		now.Earliest = 0
+	}
 	header := rowstream.Header{SlotRange: read.SlotRange}
 	if now.Earliest != 0 {
 		header.ClockMilliseconds = time.Duration(now.Earliest.Add(unixOffset)).Milliseconds()
