@@ -44,7 +44,17 @@ Seven nodes on five cores, three alternating runs of 16 s including the onset. T
 | Fair shares alone | 4.1, 3.9, 2.3 | 368, 358, 327 | 15,200, 27,900, 17,100 |
 | With pacing at 35% | 0.39, 0.11, 0.43 | 238, 245, 236 | 15,900, 15,500, 12,600 |
 
+The remaining refusals probably followed each decrease of the limit, after which nothing starts for longer than the maximum wait. So each execution now reserves an eighth of its cost for slots with no waiting operation.
+The rate also stayed at a fraction of the capacity for seconds after the onset, and now follows the throughput while the backlog drains. Three further alternating runs, at a load average of 55 to 85 and with under 1% of stolen time:
+
+| Variant | Quiet holds refused, % | Their mean, ms | Hot holds a second |
+| --- | --- | --- | --- |
+| Before | 12, 13, 19 | 356, 328, 346 | 20,800, 20,100, 26,600 |
+| With both (chosen) | 0, 0.43, 0.07 | 220, 239, 263 | 19,100, 20,400, 20,400 |
+
+The reserve alone refused 0.2% and 0%. Those runs shared their cores with a fault test. A third, with holds of ten minutes, probably met an overload test there, and stalled for 3 s with 13% refused and 43 `-UNKNOWN`.
+
 ## What remains
 
 The targets are 0.1%, 1.15 / 1.5 floors and 90% of the goodput. The simulator gives no refusal, 1.18 / 1.4 and 94% after the onset. Real processes on shared cores miss the latency.
-The onset delays and refuses other shows until the work that was admitted before the first delay has been executed.
+The onset delays and refuses other shows until the work that was admitted before the first delay has been executed. The sweep of a hot show's expired holds is not paced.

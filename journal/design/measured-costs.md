@@ -39,6 +39,8 @@ Three sites with two nodes each on six cores of a busy machine, a floor of 68 ms
 
 The last two rows are the price: a first burst takes one more round trip.
 
+Lua holds with a token and four keys, at 7,000 a second on ring7, had a p99 of 254, 239 and 228 ms before, and 173, 176 and 184 ms after, in alternating runs of 6 s. At 2,800 a second both had 167 ms.
+
 My first version measured only time. A `RENAME` copies 1 MB quickly and the store pays later, so 155 of them were refused for the store's backlog. The bytes that an execution adds to the journal now count too.
 
 ## What remains
