@@ -126,7 +126,7 @@ var expiryMutations = []mutation{
 		"if p.hasUncheckedTimeBounds() {", "if false {",
 		"consensus/replica.TestSealCommitsNoOutdatedTimeBounds"},
 	{"rule T13: time bounds commits without witnesses", "consensus/replica/time_bounds.go",
-		"return witnessCount >= r.getMajority()", "return witnessCount >= r.getMajority()-1",
+		"s.findLastLoggedVote(checkers, r.getMajority())", "s.findLastLoggedVote(checkers, r.getMajority()-1)",
 		"consensus/replica.TestAcceptorWaitsForTimeBoundsWitnesses"},
 	{"rule T13: time bounds of version 5 needs witnesses", "command/time_bounds.go",
 		"hasWitnessRule(timeBounded) &&", "hasTimeBounds(timeBounded) &&",

@@ -81,20 +81,25 @@ func (p *proposal) countVotes() (votes tally) {
 	return votes
 }
 
+func (e *epoch) updateViews() {
+	if e.areViewsSet {
+		return
+	}
+	for witness := range e.logs {
+		known := &e.logs[witness].getLatest().known
+		for subject := range e.logs {
+			log := &e.logs[subject]
+			e.views[witness][subject] = log.getEntry(min(known[subject], log.integrated))
+		}
+		e.views[witness][witness] = e.logs[witness].getLatest()
+	}
+	e.areViewsSet = true
+}
+
 // buildMatrix returns, for each witness, the subjects whose vote log satisfies hasFact as far as that
 // witness has logged it.
 func (e *epoch) buildMatrix(subjects knowledge.SiteSet, hasFact func(subject knowledge.Site, view *entry) bool) knowledge.Matrix {
-	if !e.areViewsSet {
-		for witness := range e.logs {
-			known := &e.logs[witness].getLatest().known
-			for subject := range e.logs {
-				log := &e.logs[subject]
-				e.views[witness][subject] = log.getEntry(min(known[subject], log.integrated))
-			}
-			e.views[witness][witness] = e.logs[witness].getLatest()
-		}
-		e.areViewsSet = true
-	}
+	e.updateViews()
 	var matrix knowledge.Matrix
 	for witness := range e.logs {
 		for subject := range subjects.All() {

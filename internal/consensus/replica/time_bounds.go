@@ -130,13 +130,24 @@ func (r *Replica) areTimeBoundsWitnessed(p *proposal, accepted knowledge.SiteSet
 	if checkers.Count() >= r.getMajority() {
 		return true
 	}
-	witnessCount := 0
-	for _, logged := range p.getLoggedAcceptances(checkers) {
-		if logged != 0 {
-			witnessCount++
+	s := p.stream
+	if checkers != s.checkers || p.sequence > s.checked {
+		s.checkers, s.checked = checkers, s.findLastLoggedVote(checkers, r.getMajority())
+	}
+	return p.sequence <= s.checked
+}
+
+// findLastLoggedVote returns the sequence through which witnessCount sites have each logged the votes of one of voters.
+func (s *stream) findLastLoggedVote(voters knowledge.SiteSet, witnessCount int) sequence {
+	s.epoch.updateViews()
+	lastVotes := make([]sequence, len(s.epoch.logs), knowledge.MaxSites)
+	for witness := range lastVotes {
+		for voter := range voters.All() {
+			lastVotes[witness] = max(lastVotes[witness], s.epoch.views[witness][voter].voted[s.id])
 		}
 	}
-	return witnessCount >= r.getMajority()
+	slices.Sort(lastVotes)
+	return lastVotes[len(lastVotes)-witnessCount]
 }
 
 // hasUncheckedTimeBounds reports whether a census must abort p by rule T13.
