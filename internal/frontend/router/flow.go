@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type flow struct {
 	outstandingCount int
 	outstandingBytes int // of their payloads
 	returnedCount    int // of requests in stateReturned
+	// minDeadline is at or before the deadline of each request.
+	minDeadline time.Duration
 	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
 	awaitedLink *link
 	// linkWaitStart is when awaitedLink was set.
@@ -76,9 +79,9 @@ func (c *core) startRequest(session Session, t *task) {
 func (f *flow) appendRequest(r *request) {
 	r.flow, r.next = f, nil
 	if f.first == nil {
-		f.first = r
+		f.first, f.minDeadline = r, r.deadline
 	} else {
-		f.last.next = r
+		f.last.next, f.minDeadline = r, min(f.minDeadline, r.deadline)
 	}
 	f.last = r
 	if f.firstWaiting == nil && r.state == stateWaiting {
@@ -253,9 +256,20 @@ func (c *core) receiveReply(r *request, reply Reply) {
 	}
 }
 
-// expireRequests visits every request, since one that was held or split follows requests with later deadlines.
+// hasLateRequest reports whether it is too late to start a request of f. It visits them only once minDeadline allows that.
+func (f *flow) hasLateRequest(now time.Duration) bool {
+	if now >= f.minDeadline-MinExecutionTime {
+		f.minDeadline = math.MaxInt64
+		for r := f.first; r != nil; r = r.next {
+			f.minDeadline = min(f.minDeadline, r.deadline)
+		}
+	}
+	return now >= f.minDeadline-MinExecutionTime
+}
+
+// expireRequests checks every request, since one that was held or split follows requests with later deadlines.
 func (c *core) expireRequests(f *flow) {
-	for r := f.first; r != f.firstWaiting; r = r.next {
+	for r, isAnyLate := f.first, f.hasLateRequest(c.now); isAnyLate && r != f.firstWaiting; r = r.next {
 		if r.state == stateOutstanding && c.now >= r.deadline {
 			c.answerRequest(r, c.getLostReply(r))
 		} else if r.state == stateReturned && c.isTooLateToStart(&r.task) {
