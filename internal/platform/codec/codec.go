@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -65,13 +66,30 @@ func Unsigned[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 		c.offset++
 		return
 	}
-	decoded, size := binary.Uvarint(c.GetBytes())
+	decoded, size := decodeVarint(c.GetBytes())
 	if size <= 0 || uint64(T(decoded)) != decoded {
 		c.Fail("truncated or oversized varint")
 		*value = 0
 		return
 	}
 	*value, c.offset = T(decoded), c.offset+size
+}
+
+// decodeVarint is binary.Uvarint, without a branch on the length of up to eight bytes.
+func decodeVarint(input []byte) (value uint64, size int) {
+	const continuationBits = 0x8080808080808080
+	if len(input) < 8 {
+		return binary.Uvarint(input)
+	}
+	value = binary.LittleEndian.Uint64(input)
+	endBits := ^value & continuationBits
+	if endBits == 0 {
+		return binary.Uvarint(input)
+	}
+	value &= endBits ^ (endBits - 1)
+	value = value&0x007f007f007f007f | value>>1&0x3f803f803f803f80
+	value = value&0x00003fff00003fff | value>>2&0x0fffc0000fffc000
+	return value&0x0fffffff | value>>4&0x00fffffff0000000, bits.TrailingZeros64(endBits)/8 + 1
 }
 
 // Signed codes value as a zigzag varint of its difference from base.

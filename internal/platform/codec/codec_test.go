@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"reflect"
 	"strings"
@@ -109,6 +110,22 @@ func FuzzDecode(f *testing.F) {
 		}
 		if again, err := decodeRecord(encodeRecord(decoded)); err != nil || !reflect.DeepEqual(again, decoded) {
 			t.Errorf("decoded %+v, %v; expected %+v", again, err, decoded)
+		}
+	})
+}
+
+func TestDecodeVarintEqualsTheLibrary(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		suffix := rapid.SliceOfN(rapid.Byte(), 0, 12).Draw(t, "suffix")
+		inputs := [][]byte{suffix}
+		for value := rapid.Uint64().Draw(t, "value")*0x9e3779b97f4a7c15 | 1<<63; value > 0; value >>= 1 {
+			inputs = append(inputs, append(binary.AppendUvarint(nil, value), suffix...))
+		}
+		for _, input := range inputs {
+			expected, expectedSize := binary.Uvarint(input)
+			if value, size := decodeVarint(input); value != expected || size != expectedSize {
+				t.Fatalf("%x decodes to %d in %d bytes; expected %d in %d", input, value, size, expected, expectedSize)
+			}
 		}
 	})
 }
