@@ -28,7 +28,5 @@ func PrefetchSlice[T any](elements []T) {
 }
 
 func prefetchRange(start, size uintptr) {
-	for address := start &^ (lineSize - 1); address < start+min(size, maxPrefetchedSize); address += lineSize {
-		prefetchLine(address)
-	}
+	prefetchLines(start&^(lineSize-1), start+min(size, maxPrefetchedSize))
 }

@@ -2,5 +2,5 @@
 
 package cacheline
 
-// prefetchLine is one instruction that Go does not expose. It never faults.
-func prefetchLine(address uintptr)
+// prefetchLines runs an instruction that Go does not expose for start, and for each later line below end. It never faults.
+func prefetchLines(start, end uintptr)

@@ -1,6 +1,13 @@
+#include "go_asm.h"
 #include "textflag.h"
 
-TEXT ·prefetchLine(SB), NOSPLIT, $0-8
-	MOVD address+0(FP), R0
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVD start+0(FP), R0
+	MOVD end+8(FP), R1
+
+next:
 	PRFM (R0), PLDL1KEEP
+	ADD  $const_lineSize, R0
+	CMP  R1, R0
+	BLO  next
 	RET

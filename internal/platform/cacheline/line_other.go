@@ -2,4 +2,4 @@
 
 package cacheline
 
-func prefetchLine(uintptr) {}
+func prefetchLines(_, _ uintptr) {}
