@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -81,6 +82,20 @@ func parseCommand(spec *registry.Spec, arguments [][]byte) (registry.Instruction
 	return parsed, nil
 }
 
+// instructionPool saves the program of one command an allocation.
+var instructionPool = sync.Pool{New: func() any { return new([1]registry.Instruction) }}
+
+func acquireInstructions(only *registry.Instruction) *[1]registry.Instruction {
+	instructions := instructionPool.Get().(*[1]registry.Instruction)
+	instructions[0] = *only
+	return instructions
+}
+
+func releaseInstructions(instructions *[1]registry.Instruction) {
+	clear(instructions[:])
+	instructionPool.Put(instructions)
+}
+
 func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Options) (Operation, error) {
 	parsed, err := parseClientCommand(spec, arguments, options)
 	if err != nil {
@@ -89,7 +104,9 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	if len(parsed.Words) > MaxReadKeys {
 		return Operation{}, errReadKeyCount
 	}
-	compiled := program{instructions: []registry.Instruction{parsed}}
+	instructions := acquireInstructions(&parsed)
+	defer releaseInstructions(instructions)
+	compiled := program{instructions: instructions[:]}
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
 	}
@@ -136,7 +153,9 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if !hasToken && isScriptCommand(spec) {
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
 	}
-	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
+	instructions := acquireInstructions(&parsed)
+	defer releaseInstructions(instructions)
+	compiled, firstKey := program{instructions: instructions[:]}, token.Key
 	if len(parsed.Words) > 0 {
 		firstKey = parsed.Words[0]
 	} else if !hasToken {
