@@ -23,6 +23,8 @@ const (
 	// chunkOverheadBytes and archivedOverheadBytes approximate the memory of a chunk and of one of its
 	// proposals, apart from their keys and payloads.
 	chunkOverheadBytes, archivedOverheadBytes = 256, 40
+	// archiveLookahead is how many proposals ahead archiving prefetches.
+	archiveLookahead = 4
 	// archiveSaving is what archiving takes off proposal.getSize.
 	archiveSaving = proposalOverheadBytes - archivedOverheadBytes
 )
@@ -88,7 +90,7 @@ func (l *epochLog) archiveProposals(stable order.Position, buffer []byte) []byte
 // countArchivable counts the proposals of s that are at or below stable, except the last held one, which bounds the timestamp of the next.
 func (s *stream) countArchivable(stable order.Position) (count int) {
 	for size := 0; count+1 < len(s.proposals) && size < maxArchivedBytes; count++ {
-		cacheline.Prefetch(s.proposals[min(count+proposalLookahead, len(s.proposals)-1)])
+		cacheline.Prefetch(s.proposals[min(count+archiveLookahead, len(s.proposals)-1)])
 		p := s.proposals[count]
 		if stable.IsBefore(p.getPosition()) || p.isPending() {
 			break

@@ -147,7 +147,7 @@ func (f format) serializeProposalRun(c *codec.Coder, run *proposalRun) {
 	}
 	for index, p := range run.proposals {
 		if c.IsDecoding() {
-			p = f.proposals.allocateProposal()
+			p = f.proposals.allocateProposal(run.first.stream)
 			run.proposals[index] = p
 		}
 		codec.Signed(c, &p.timestamp, previous)

@@ -36,6 +36,9 @@ func (s *scheduler) prefetchArrivals(proposals []*proposal) {
 func (s *scheduler) prefetchCandidates(limit int) {
 	candidates := s.candidates[:min(len(s.candidates), limit)]
 	for _, p := range candidates {
+		cacheline.Prefetch(p.proposal)
+	}
+	for _, p := range candidates {
 		cacheline.PrefetchSlice(p.keyStates)
 	}
 	for _, p := range candidates {

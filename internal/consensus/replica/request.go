@@ -184,10 +184,10 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	}
 	r.scheduler.keys.prefetchSlots(q.Keys)
 	s.assigned++
-	q.attempt = r.epochs.freeProposals.allocateProposal()
+	q.attempt = r.epochs.freeProposals.allocateProposal(s.id)
 	*q.attempt = proposal{
 		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.listAttemptKeys(), payload: payload,
-		stream: s, sequence: s.assigned, request: q,
+		stream: s, sequence: s.assigned, request: q, block: q.attempt.block,
 	}
 	q.attemptCount++
 	q.assignedAt = r.now.Monotonic

@@ -37,7 +37,7 @@ func hashSessionKey(session SessionID, key order.KeyHash) uint64 {
 
 func (t *requestTable) addRequest(submitted *Request, now, timeout time.Duration) *request {
 	t.lastNumber++
-	q := t.allocateRequest()
+	q := takeFreeObject(&t.free)
 	*q = request{Request: *submitted, number: t.lastNumber, arrivalTime: now, deadline: now + timeout}
 	if submitted.Deadline != 0 {
 		q.deadline = min(q.deadline, submitted.Deadline)
@@ -96,15 +96,6 @@ func (t *requestTable) popExpired(now time.Duration) *request {
 		}
 	}
 	return nil
-}
-
-func (t *requestTable) allocateRequest() (q *request) {
-	last := len(t.free) - 1
-	if last < 0 {
-		return new(request)
-	}
-	q, t.free[last], t.free = t.free[last], nil, t.free[:last]
-	return q
 }
 
 // addTimeout keeps the deadlines in order, although admission may start a later request first.

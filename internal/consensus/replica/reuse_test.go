@@ -28,11 +28,18 @@ func TestAppendToQueueKeepsTheOrderAndNoRemovedElement(t *testing.T) {
 	})
 }
 
-func TestListedProposalIsNotReused(t *testing.T) {
-	var pool proposalPool
-	for _, p := range []proposal{{isCandidate: true}, {isUncleared: true}, {isInBatch: true}, {prefetchTicket: deferredTicket}, {request: &request{}}} {
-		if pool.releaseProposal(&p); len(pool) > 0 {
-			t.Fatalf("the pool takes %+v; expected it to stay empty", p)
+func TestBlockIsReusedUnlessOneOfItsProposalsIsListed(t *testing.T) {
+	for index, first := range []proposal{{}, {isCandidate: true}, {isUncleared: true}, {isInBatch: true}, {prefetchTicket: deferredTicket}, {request: &request{}}} {
+		var pool proposalPool
+		p := pool.allocateProposal(0)
+		first.block = p.block
+		*p = first
+		pool.releaseProposal(p)
+		for range proposalsPerBlock - 1 {
+			pool.releaseProposal(pool.allocateProposal(0))
+		}
+		if isReused := pool.allocateProposal(1) == p; isReused != (index == 0) {
+			t.Errorf("isReused is %t for %+v; expected %t", isReused, first, index == 0)
 		}
 	}
 }
@@ -49,7 +56,7 @@ func TestArchiveKeepsOnlyAFrameThatProposalsFill(t *testing.T) {
 		exchangeMessages(a, b, c)
 	}
 	b.epochs.archiveProposals(b.positions.stable, nil)
-	requireCondition(t, s.archivedCount == 3 && len(b.epochs.freeProposals) > 0, "three proposals are archived, and their objects released")
+	requireCondition(t, s.archivedCount == 3 && b.epochs.freeProposals.last[s.id].releasedCount == 3, "three proposals are archived, and their objects released")
 	for index, expected := range payloads[:s.archivedCount] {
 		number := sequence(index + 1)
 		chunk, _ := s.findArchived(number)

@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
-	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 // sequence numbers the proposals of a stream, from 1.
@@ -57,7 +56,7 @@ const (
 const proposalOverheadBytes = 256
 
 // inlineKeyCount makes a proposal fill four cache lines.
-const inlineKeyCount = 6
+const inlineKeyCount = 5
 
 // tally is the sites whose integrated vote logs accept a proposal, and those that do so with an early vote.
 type tally struct {
@@ -103,6 +102,7 @@ type proposal struct {
 	// proposal of a frame accounts for its otherFrameBytes.
 	frame                      []byte
 	bodyStart, otherFrameBytes uint32
+	block                      *proposalBlock // nil unless it is from a proposalPool
 	// inlineKeys backs the keys of most decoded proposals.
 	inlineKeys [inlineKeyCount]order.KeyHash
 }
@@ -176,9 +176,6 @@ func (s *stream) getProposalsAfter(number sequence) iter.Seq2[sequence, *proposa
 		for next := max(number, s.base) + 1; next <= s.getCount(); next++ {
 			if !yield(next, s.getProposal(next)) {
 				return
-			}
-			if index := next + proposalLookahead - s.getLastArchived(); index < sequence(len(s.proposals)) {
-				cacheline.Prefetch(&s.proposals[index].timestamp)
 			}
 		}
 	}
