@@ -13,8 +13,10 @@ const (
 	maxColdLoss, maxContendedLoss = 0.04, 0.06
 	// lossPenalty prices write latency beyond those shares, and lossSoftness rounds that corner, at which the descent would stop.
 	lossPenalty, lossSoftness = 20, float64(time.Millisecond)
-	// closeAge is how old a close can be when its successor leaves: the interval of a link, and a sync.
-	closeAge = 7 * time.Millisecond
+	// closeAge is how old a close can be when its successor leaves: the interval of a link, a flush and a sync.
+	closeAge = 10 * time.Millisecond
+	// commitOverhead is the time of a write's flushes and syncs. Predictions omit it, and it overlaps the wait for visibility.
+	commitOverhead = 3 * time.Millisecond
 	// leaseMargin lets a grant outlast the interval of an idle link, and a delay spike.
 	leaseMargin = 2 * idleStatusInterval
 )
@@ -64,7 +66,7 @@ func smoothRamp(value, width float64) float64 {
 func (o *leaseObjective) evaluateLeads(s *scheme.Scheme, leads *siteTimes) float64 {
 	var cold, contended siteTimes
 	for site := range o.live.All() {
-		cold[site] = max(o.cold.commits[site], o.issueDelays[site]+leads[site]+o.maxClockError)
+		cold[site] = max(o.cold.commits[site], o.issueDelays[site]+leads[site]+o.maxClockError-commitOverhead)
 		for stream := range o.live.All() {
 			cold[site] = max(cold[site], min(leads[site]-leads[stream]+o.cold.waits[site][stream], o.cold.limits[site][stream]))
 			contended[site] = max(contended[site], cold[site], leads[site]-leads[stream]+o.contended.waits[site][stream])

@@ -115,7 +115,7 @@ func (n *network) getLatencies(s *scheme.Scheme) (cold, contended siteTimes) {
 			cold[site] = n.getRuleOutTime(s, other, &closeTimes, site, cold[site])
 		}
 		if s.Leases.IsEnabled() {
-			visible := arrivals[role.Origin] + role.Offset + s.Leases.VisibilityDelay + s.Leases.MaxClockError
+			visible := arrivals[role.Origin] + role.Offset + s.Leases.VisibilityDelay + s.Leases.MaxClockError - commitOverhead
 			cold[site], contended[site] = max(cold[site], visible), max(contended[site], visible)
 		}
 	}
