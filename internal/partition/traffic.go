@@ -49,9 +49,9 @@ func (t *trafficEstimator) getWeights(sites []config.Site) []float64 {
 
 func (t *trafficEstimator) getConflictRate() float64 { return t.conflictCount / t.countWrites() }
 
-// getReadShare tends to one half while traffic is too light to measure.
+// getReadShare tends to three quarters while traffic is too light to measure, since the operator has asked for local reads.
 func (t *trafficEstimator) getReadShare() float64 {
-	return (t.readCount + priorWriteCount) / (t.readCount + t.countWrites() + 2*priorWriteCount)
+	return (t.readCount + 3*priorWriteCount) / (t.readCount + t.countWrites() + 4*priorWriteCount)
 }
 
 // countWrites returns at least 1.
