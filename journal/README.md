@@ -10,6 +10,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [How the benchmark checks answers](design/benchmark-checks.md)
 - [The benchmark's load generator](design/benchmark-generator.md)
 - [The benchmark's tests on a stalled machine](design/benchmark-test-clock.md)
+- [Blocking pops](design/blocking-pops.md)
 - [Executing a booking write](design/booking-execution.md)
 - [Where a booking write's latency goes](design/booking-latency.md)
 - [The booking workload against its targets](design/booking-measurements.md)
@@ -25,6 +26,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
+- [The commands of collections](design/collection-commands.md)
+- [Collections in the executor, the sweep and transfers](design/collection-rows.md)
 - [Collections as counted B+trees of rows](design/collections.md)
 - [The command executor: payloads and working copies](design/command-executor.md)
 - [A registry of commands, with typed replies](design/command-registry.md)
@@ -51,17 +54,20 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Proposals far ahead of the clock](design/future-proposals.md)
 - [Separating the guides from the reference](design/guides-and-reference.md)
 - [Reads of hot keys](design/hot-reads.md)
+- [Other shows beside an overloaded one](design/hot-slot-isolation.md)
 - [Huge pages for the Go heap](design/huge-pages.md)
 - [Idle connections at the limit](design/idle-connections.md)
 - [The cost of an idle node](design/idle-cost.md)
 - [The cost of ordering a proposal](design/key-owners.md)
 - [Large payloads on slow links](design/large-payloads.md)
 - [The local cluster's supervisor](design/local-cluster.md)
+- [Local reads](design/local-reads.md)
 - [The log's layout](design/log-layout.md)
 - [Small commands on long values](design/long-values.md)
 - [The Lua runtime is our own interpreter](design/lua-runtime.md)
 - [Small commands on many long values](design/many-long-values.md)
 - [A million keys expire or are deleted](design/mass-deletions.md)
+- [Measured costs and credits](design/measured-costs.md)
 - [Changing the nodes of a running cluster](design/membership.md)
 - [The memory-resident row table](design/memory-table.md)
 - [Message cadence](design/message-cadence.md)
@@ -87,6 +93,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A refund is bound to one incarnation of its counter](design/refunds-are-bound-to-an-incarnation.md)
 - [`trust-disk` refuses a copy](design/refusing-copies.md)
 - [The structure of the replica](design/replica-structure.md)
+- [Replication without an object for each proposal](design/replication-allocations.md)
 - [One deadline for each request](design/request-deadline.md)
 - [Restarted replicas](design/restarted-replicas.md)
 - [Refusing clients during a restore](design/restore-phase.md)
@@ -109,6 +116,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The token table and the token bound](design/token-table.md)
 - [Exact WATCH, and a RESOLVE that does not guess](design/tokens-and-watch.md)
 - [Transport and injected delay](design/transport-and-injected-delay.md)
+- [A script with undeclared keys conflicts with its whole slot](design/undeclared-script-keys.md)
 - [The restore phase of an earlier release is unknown until it is confirmed](design/unknown-restore-phase.md)
 - [CHECK or TOKEN without MULTI, and refusals of resent writes](design/unqueued-guards.md)
 - [Unreadable data](design/unreadable-data.md)
@@ -214,6 +222,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
 - [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
+- [The delegate of a frozen epoch looks delayed for good](bugs/frozen-delegate-looks-delayed.md)
 - [A full disk repeats a snapshot transfer](bugs/full-disk-repeats-snapshot.md)
 - [A library can separate a write from its guard, or send it twice](bugs/guard-on-another-connection.md)
 - [Headers grow with every epoch while a site is down](bugs/headers-grow-with-epochs.md)
@@ -257,9 +266,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A pipeline on long values was refused by the node that had just written them](bugs/long-values-lose-their-recorded-size.md)
 - [A pipeline of writes on another node's long values was refused](bugs/long-values-of-another-node.md)
 - [A long value in an `MSET` slows a counter's later writes](bugs/long-write-slows-counter.md)
+- [The length of a Lua table with nil differed from Redis](bugs/lua-table-length.md)
 - [A mass expiry failed unrelated writes](bugs/mass-expiry-fails-writes.md)
 - [One rolled-back disk forked the membership](bugs/membership-forks.md)
 - [`MGET` and `STALEGET` return a state that never existed](bugs/mget-returns-impossible-state.md)
+- [A slot move let a misrouted `ONCE` lose its order](bugs/misrouted-once-during-slot-move.md)
 - [A missing file of the token index discards an intact store](bugs/missing-index-file-discards-store.md)
 - [Moving a slot whose long values keep changing fails commands](bugs/moving-long-values-fails-commands.md)
 - [Slot moves refused commands and delayed refunds](bugs/moving-slots-refuse-commands.md)
@@ -340,6 +351,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
 - [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
 - [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
+- [Slow disks at all sites gave `-NOQUORUM`](bugs/slow-disks-give-noquorum.md)
 - [One site's slow inbound links give `-UNKNOWN` at the other sites](bugs/slow-inbound-links-stall-other-sites.md)
 - [One slow link delayed the holds of a bare majority](bugs/slow-link-delays-holds-of-bare-majority.md)
 - [Slow name lookups stopped every call between nodes](bugs/slow-name-lookup-stops-calls.md)
@@ -357,11 +369,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A stalled partition fills its node's disk](bugs/stalled-partition-fills-the-disk.md)
 - [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)
 - [A stalling replica kept serving under `auto`](bugs/stalling-replica-keeps-serving.md)
+- [A node rewrote its whole store without end](bugs/starved-manual-compaction.md)
 - [`status` exited 0 while a replica was halted](bugs/status-hides-halted-replica.md)
 - [`status` and the log named a site that had been replaced](bugs/status-names-replaced-site.md)
 - [A client that reads slowly is reset](bugs/steady-reader-is-reset.md)
 - [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
 - [Concurrent takeovers of one hold timed out](bugs/takeovers-of-a-hold-time-out.md)
+- [The in-memory test disk deadlocks in `Clone`](bugs/test-disk-deadlocks-in-clone.md)
 - [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
 - [The token index exceeds `cache_bytes`](bugs/token-index-exceeds-cache.md)
 - [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)
