@@ -15,7 +15,9 @@ over an array part whose size follows from the table's history. `unpack`, `table
 
 The first guess for the hash of strings, MurmurHash3, was wrong. It is the shift-add-xor hash of Lua 5.1, over all bytes.
 
-Hash values are now predictable, so a script can construct collisions. An insertion into a chain of more than eight entries costs the cube of the excess in steps.
+Hash values are now predictable, so a script can construct collisions. At first an insertion into a chain of more than eight entries cost the cube of the excess in steps, which also bounded the uncharged reads of constant names.
+That refused ordinary data. The index of a number is taken modulo the size minus 1, and 4,095 shares the factor 15 with 60, so a table of 4,000 Unix times a minute apart has chains of 15 and exceeded the step limit.
+Every search now pays for each entry that it visits beyond eight. 4,000 times that are five minutes apart take 105,960 steps, and no earlier golden result within the limits changed.
 
 ## Evidence
 

@@ -165,7 +165,7 @@ func (r *Runner) appendReply(buffer []byte, value lua.Value, depth int) []byte {
 
 // getLineField returns a string field whose text will be sent without a length, and charges for it.
 func (r *Runner) getLineField(table *lua.Table, name lua.Name) (text string, ok bool) {
-	value := table.GetField(name)
+	value := r.machine.GetField(table, name)
 	r.machine.ChargeSteps(1 + len(value.AsString())/escapedBytesPerStep)
 	r.machine.ChargeMemory(len(value.AsString()))
 	return value.AsString(), value.IsString()
@@ -180,12 +180,12 @@ func (r *Runner) appendWrappedScalar(buffer []byte, table *lua.Table) []byte {
 		return resp.AppendSimpleString(buffer, lua.TruncateAtZero(text))
 	}
 	annotation, text := resp.AnnotationVerbatim, lua.Nil
-	if double := table.GetField(doubleName); double.IsNumber() {
+	if double := r.machine.GetField(table, doubleName); double.IsNumber() {
 		annotation, text = resp.AnnotationDouble, formatDouble(r.machine, double.AsNumber())
 	} else if digits, ok := r.getLineField(table, bigNumberName); ok {
 		annotation, text = resp.AnnotationBigNumber, lua.MakeString(newlineReplacer.Replace(digits))
-	} else if content := table.GetField(verbatimName).AsTable(); content.GetField(formatName).IsString() {
-		text = content.GetField(stringName)
+	} else if content := r.machine.GetField(table, verbatimName).AsTable(); r.machine.GetField(content, formatName).IsString() {
+		text = r.machine.GetField(content, stringName)
 	}
 	if !text.IsString() {
 		return buffer
@@ -194,10 +194,10 @@ func (r *Runner) appendWrappedScalar(buffer []byte, table *lua.Table) []byte {
 }
 
 func (r *Runner) appendAggregate(buffer []byte, table *lua.Table, depth int) []byte {
-	if pairs := table.GetField(mapName).AsTable(); pairs != nil {
+	if pairs := r.machine.GetField(table, mapName).AsTable(); pairs != nil {
 		return r.appendPairs(resp.AppendAnnotation(buffer, resp.AnnotationMap), pairs, true, depth)
 	}
-	if members := table.GetField(setName).AsTable(); members != nil {
+	if members := r.machine.GetField(table, setName).AsTable(); members != nil {
 		return r.appendPairs(resp.AppendAnnotation(buffer, resp.AnnotationSet), members, false, depth)
 	}
 	length := r.machine.CountLeadingElements(table)

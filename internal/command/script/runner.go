@@ -124,7 +124,7 @@ func (r *Runner) formatFailure(failure *lua.Error, digest string) string {
 	message := "ERR unknown error"
 	if table := failure.Value.AsTable(); table == nil {
 		message = "ERR " + r.machine.ConvertToString(failure.Value).AsString()
-	} else if text, ok := r.machine.CoerceString(table.GetField(errorName)); ok {
+	} else if text, ok := r.machine.CoerceString(r.machine.GetField(table, errorName)); ok {
 		message = text
 	}
 	r.machine.ChargeMemory(len(message) + len(failure.ChunkName))

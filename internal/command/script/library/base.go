@@ -127,7 +127,7 @@ func callWithHandler(m *lua.Machine, arguments lua.Arguments) {
 
 func getMetatable(m *lua.Machine, arguments lua.Arguments) {
 	metatable := m.GetMetatable(m.RequireValue(arguments, 0))
-	result := metatable.GetField(protectionName)
+	result := m.GetField(metatable, protectionName)
 	if metatable != nil && result.IsNil() {
 		result = lua.MakeTable(metatable)
 	}
@@ -137,7 +137,7 @@ func getMetatable(m *lua.Machine, arguments lua.Arguments) {
 func setMetatable(m *lua.Machine, arguments lua.Arguments) {
 	table := m.RequireTable(arguments, 0)
 	m.CheckArgument(len(arguments) > 1 && (arguments[1].IsNil() || arguments[1].AsTable() != nil), 1, "nil or table expected")
-	if !m.GetMetatable(arguments[0]).GetField(protectionName).IsNil() {
+	if !m.GetField(m.GetMetatable(arguments[0]), protectionName).IsNil() {
 		m.RaiseErrorf("cannot change a protected metatable")
 	}
 	m.CheckWritable(table)

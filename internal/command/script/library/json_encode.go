@@ -87,7 +87,7 @@ func (e *jsonEncoder) encodeTable(table *lua.Table, depth int) {
 		m.RaiseErrorf("Cannot serialise, excessive nesting (%d)", depth)
 	}
 	m.EnterRecursion()
-	if m.GetMetatable(lua.MakeTable(table)).GetField(arrayMarkerName).IsTrue() {
+	if m.GetField(m.GetMetatable(lua.MakeTable(table)), arrayMarkerName).IsTrue() {
 		e.encodeArray(table, e.machine.GetLength(table), depth)
 	} else if length := e.measureArray(table); length > 0 {
 		e.encodeArray(table, length, depth)

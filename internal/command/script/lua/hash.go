@@ -11,8 +11,8 @@ type entry struct {
 	next       int32 // 1 plus the index of the chain's next entry, or 0
 }
 
-// freeChainLength is the length up to which a chain costs no steps. Hash values are predictable, so an insertion
-// into a longer chain costs the cube of the excess. That also bounds the searches of GetField, which has no charge.
+// freeChainLength is the length up to which a chain costs no steps. Hash values are predictable, so a script can
+// build a long chain. Each further entry that a search visits is charged.
 const freeChainLength = 8
 
 // Name is a short string key with a precomputed hash.
@@ -65,15 +65,18 @@ func (t *Table) getHomeIndex(key Value, hash uint32) int {
 	return int(hash % (mask | 1))
 }
 
-// searchChain returns the index of key in the non-empty hash part, or -1, and the number of other entries visited.
-func (t *Table) searchChain(key Value, hash uint32) (index, visitedCount int) {
-	for index = t.getHomeIndex(key, hash); index >= 0; index = int(t.entries[index].next) - 1 {
-		if t.entries[index].hash == hash && t.entries[index].key.isSameKey(key) {
+// searchChain returns the index of key in the non-empty hash part, or -1.
+func (m *Machine) searchChain(table *Table, key Value, hash uint32) (index int) {
+	visitedCount := 0
+	for index = table.getHomeIndex(key, hash); index >= 0; index = int(table.entries[index].next) - 1 {
+		if table.entries[index].hash == hash && table.entries[index].key.isSameKey(key) {
 			break
 		}
-		visitedCount++
+		if visitedCount++; visitedCount > freeChainLength {
+			m.ChargeSteps(1 + len(key.AsString())/bytesPerStep)
+		}
 	}
-	return index, visitedCount
+	return index
 }
 
 // findEntry returns the index of key in the hash part, or -1.
@@ -82,9 +85,7 @@ func (m *Machine) findEntry(table *Table, key Value) int {
 		return -1
 	}
 	key = normalizeKey(key)
-	index, visitedCount := table.searchChain(key, m.hashKey(key))
-	m.ChargeSteps(max(visitedCount-freeChainLength, 0) * (1 + len(key.AsString())/bytesPerStep))
-	return index
+	return m.searchChain(table, key, m.hashKey(key))
 }
 
 // storeEntry assigns a key of the hash part. It returns false if the key is absent and the hash part is full.
@@ -93,11 +94,9 @@ func (m *Machine) storeEntry(table *Table, key, value Value) bool {
 		return false
 	}
 	hash := m.hashKey(key)
-	index, visitedCount := table.searchChain(key, hash)
-	excess := max(visitedCount-freeChainLength, 0)
-	m.ChargeSteps(excess * (excess*excess + len(key.AsString())/bytesPerStep))
+	index := m.searchChain(table, key, hash)
 	if index < 0 {
-		if index = table.allocateEntry(table.getHomeIndex(key, hash)); index < 0 {
+		if index = m.allocateEntry(table, table.getHomeIndex(key, hash)); index < 0 {
 			return false
 		}
 		table.entries[index].key, table.entries[index].hash = key, hash
@@ -107,7 +106,7 @@ func (m *Machine) storeEntry(table *Table, key, value Value) bool {
 }
 
 // allocateEntry returns the index of an entry without a value in the chain that starts at home, or -1.
-func (t *Table) allocateEntry(home int) int {
+func (m *Machine) allocateEntry(t *Table, home int) int {
 	occupant := &t.entries[home]
 	if occupant.value.IsNil() {
 		return home
@@ -125,7 +124,10 @@ func (t *Table) allocateEntry(home int) int {
 		return unused
 	}
 	// The occupant belongs to another chain, and moves to the unused entry.
-	for int(t.entries[previous].next)-1 != home {
+	for visitedCount := 1; int(t.entries[previous].next)-1 != home; visitedCount++ {
+		if visitedCount > freeChainLength {
+			m.ChargeSteps(1)
+		}
 		previous = int(t.entries[previous].next) - 1
 	}
 	t.entries[previous].next, t.entries[unused], *occupant = int32(unused+1), *occupant, entry{}

@@ -35,7 +35,7 @@ func (m *Machine) getMetamethod(value Value, event Name) Value {
 		return Nil
 	}
 	m.ChargeSteps(metamethodSteps)
-	return metatable.GetField(event)
+	return m.GetField(metatable, event)
 }
 
 // getEitherMetamethod returns the metamethod of left, or else that of right.
@@ -85,7 +85,7 @@ func (m *Machine) readIndex(object, key Value, at *site) Value {
 // readField is readIndex for a constant name.
 func (m *Machine) readField(object Value, name Name, at *site) Value {
 	if table := object.AsTable(); table != nil {
-		if value := table.GetField(name); !value.IsNil() || table.metatable == nil {
+		if value := m.GetField(table, name); !value.IsNil() || table.metatable == nil {
 			return value
 		}
 	}

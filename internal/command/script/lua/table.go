@@ -66,11 +66,11 @@ func (m *Machine) CountLeadingElements(table *Table) (count int) {
 // SetMetatable sets or, with nil, removes the metatable, even of a read-only table.
 func (t *Table) SetMetatable(metatable *Table) { t.metatable = metatable }
 
-// GetField returns t[name] without metamethods. t may be nil.
-func (t *Table) GetField(name Name) Value {
-	if t != nil && len(t.entries) > 0 {
-		if index, _ := t.searchChain(name.key, name.hash); index >= 0 {
-			return t.entries[index].value
+// GetField returns table[name] without metamethods. table may be nil.
+func (m *Machine) GetField(table *Table, name Name) Value {
+	if table != nil && len(table.entries) > 0 {
+		if index := m.searchChain(table, name.key, name.hash); index >= 0 {
+			return table.entries[index].value
 		}
 	}
 	return Nil

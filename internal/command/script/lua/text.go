@@ -90,7 +90,7 @@ var toStringName = NewName("__tostring")
 
 // ConvertToString implements tostring. The result of a __tostring metamethod may be of any kind.
 func (m *Machine) ConvertToString(value Value) Value {
-	if handler := m.GetMetatable(value).GetField(toStringName); !handler.IsNil() {
+	if handler := m.GetField(m.GetMetatable(value), toStringName); !handler.IsNil() {
 		return m.CallFunction(handler, value)
 	}
 	switch value.GetKind() {
