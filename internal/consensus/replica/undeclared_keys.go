@@ -14,6 +14,10 @@ func (r *Replica) declareUndeclaredKeys() {
 	for _, q := range r.requests.unassigned {
 		if q.needsUndeclaredKeys && !q.isAnswered {
 			requests, payloads = append(requests, q), append(payloads, q.Payload)
+			// Only its execution shows what a script needs. The second attempt stays narrow, since one retry usually suffices.
+			if q.MayBecomeSlotWide && q.attemptCount > 1 {
+				q.Keys = normalizeKeys(slices.Concat(q.Keys, r.requests.listSlotKeys(q)))
+			}
 		}
 		q.needsUndeclaredKeys = false
 	}

@@ -37,3 +37,17 @@ func TestRandomFaultsWithScriptsAndLocalReads(t *testing.T) {
 		runWithScripts(t, firstLocalReadSeed+offset)
 	}
 }
+
+func TestPipelineOfNewScriptsTakesThreeAttempts(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), nil)
+	var scripts []*Operation
+	for range 8 {
+		scripts = append(scripts, s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}, UndeclaredKeys: []Key{1}, IsScript: true}))
+	}
+	s.requireExecuted(scripts...)
+	for index, script := range scripts {
+		if script.Result.AttemptCount > 3 {
+			t.Errorf("script %d took %d attempts, expected at most 3", index, script.Result.AttemptCount)
+		}
+	}
+}
