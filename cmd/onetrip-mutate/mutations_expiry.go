@@ -126,7 +126,7 @@ var expiryMutations = []mutation{
 		"if p.hasUncheckedTimeBounds() {", "if false {",
 		"consensus/replica.TestSealCommitsNoOutdatedTimeBounds"},
 	{"rule T13: time bounds commits without witnesses", "consensus/replica/time_bounds.go",
-		"s.findLastLoggedVote(checkers, r.getMajority())", "s.findLastLoggedVote(checkers, r.getMajority()-1)",
+		"return witnesses.Count() >= r.getMajority()", "return witnesses.Count() >= r.getMajority()-1",
 		"consensus/replica.TestAcceptorWaitsForTimeBoundsWitnesses"},
 	{"rule T13: time bounds of version 5 needs witnesses", "command/time_bounds.go",
 		"hasWitnessRule(timeBounded) &&", "hasTimeBounds(timeBounded) &&",

@@ -81,17 +81,23 @@ func (p *proposal) countVotes() (votes tally) {
 	return votes
 }
 
+// getView returns the last integrated entry of subject that witness has logged.
+func (e *epoch) getView(witness, subject knowledge.Site) *entry {
+	latest, log := e.logs[witness].getLatest(), &e.logs[subject]
+	if witness == subject {
+		return latest
+	}
+	return log.getEntry(min(latest.known[subject], log.integrated))
+}
+
 func (e *epoch) updateViews() {
 	if e.areViewsSet {
 		return
 	}
-	for witness := range e.logs {
-		known := &e.logs[witness].getLatest().known
-		for subject := range e.logs {
-			log := &e.logs[subject]
-			e.views[witness][subject] = log.getEntry(min(known[subject], log.integrated))
+	for witness := range knowledge.Site(len(e.logs)) {
+		for subject := range knowledge.Site(len(e.logs)) {
+			e.views[witness][subject] = e.getView(witness, subject)
 		}
-		e.views[witness][witness] = e.logs[witness].getLatest()
 	}
 	e.areViewsSet = true
 }

@@ -139,9 +139,6 @@ type stream struct {
 	voted [knowledge.MaxSites]sequence
 	// committers is the last set of acceptors that committed a proposal without witnesses, or empty.
 	committers knowledge.SiteSet
-	// Through checked, a majority has logged the votes of one of checkers.
-	checkers knowledge.SiteSet
-	checked  sequence
 	// lastUnconfirmed is the last proposal that needs time bounds witnesses. A peer has voted through witnessed, if the stream is this site's.
 	lastUnconfirmed, witnessed sequence
 	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.

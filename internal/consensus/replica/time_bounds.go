@@ -130,24 +130,20 @@ func (r *Replica) areTimeBoundsWitnessed(p *proposal, accepted knowledge.SiteSet
 	if checkers.Count() >= r.getMajority() {
 		return true
 	}
-	s := p.stream
-	if checkers != s.checkers || p.sequence > s.checked {
-		s.checkers, s.checked = checkers, s.findLastLoggedVote(checkers, r.getMajority())
-	}
-	return p.sequence <= s.checked
-}
-
-// findLastLoggedVote returns the sequence through which witnessCount sites have each logged the votes of one of voters.
-func (s *stream) findLastLoggedVote(voters knowledge.SiteSet, witnessCount int) sequence {
-	s.epoch.updateViews()
-	lastVotes := make([]sequence, len(s.epoch.logs), knowledge.MaxSites)
-	for witness := range lastVotes {
-		for voter := range voters.All() {
-			lastVotes[witness] = max(lastVotes[witness], s.epoch.views[witness][voter].voted[s.id])
+	// Each checker has logged its own acceptance. Another site can have logged one only if it has voted on p too.
+	e, witnesses := p.stream.epoch, checkers
+	for witness := range (knowledge.NewFullSiteSet(r.siteCount) &^ checkers).All() {
+		if p.stream.voted[witness] < p.sequence {
+			continue
+		}
+		for checker := range checkers.All() {
+			if e.getView(witness, checker).voted[p.stream.id] >= p.sequence {
+				witnesses = witnesses.With(witness)
+				break
+			}
 		}
 	}
-	slices.Sort(lastVotes)
-	return lastVotes[len(lastVotes)-witnessCount]
+	return witnesses.Count() >= r.getMajority()
 }
 
 // hasUncheckedTimeBounds reports whether a census must abort p by rule T13.
