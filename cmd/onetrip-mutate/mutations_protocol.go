@@ -370,4 +370,13 @@ var protocolMutations = []mutation{
 	{"rule 13: an operation is sent behind an unknown write", "frontend/router/flow.go",
 		"c.recordUnknownWrite(r, c.taskCount)", "c.recordUnknownWrite(r, r.index)",
 		"frontend/router.TestNewHintWaitsForOperationsAtFormerOwner"},
+	{"reuse: a candidate is released", "consensus/replica/reuse.go",
+		"p.isCandidate || ", "",
+		"consensus/replica.TestBlockIsReusedUnlessOneOfItsProposalsIsListed"},
+	{"reuse: a successor names a released write", "consensus/replica/batch.go",
+		" && request.unlinkSuccessors()", "",
+		"consensus/replica.TestWriteIsNotReusedWhileASuccessorNamesIt"},
+	{"reuse: the archive keeps part of a split payload", "consensus/replica/message.go",
+		"message.transfers == nil", "true",
+		"consensus/replica.TestFrameWithATransferIsNotArchivedInPlace"},
 }

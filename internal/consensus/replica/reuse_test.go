@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 func TestAppendToQueueKeepsTheOrderAndNoRemovedElement(t *testing.T) {
@@ -85,4 +87,23 @@ func TestSteadyStateAllocatesLittleBesideTheFrames(t *testing.T) {
 	if size := (byteCounts[1] - byteCounts[0]) / (writeCounts[1] - writeCounts[0]) / benchmarkSiteCount; size > maxBytesPerWrite {
 		t.Errorf("a write allocates %d bytes at each replica; expected at most %d", size, maxBytesPerWrite)
 	}
+}
+
+func TestFrameWithATransferIsNotArchivedInPlace(t *testing.T) {
+	for _, transfers := range []*transferSection{nil, {}} {
+		sent := Message{data: data{proposalRuns: []proposalRun{{proposals: []*proposal{{}}}}}, transfers: transfers}
+		received, err := decodeTestMessage(appendEncoded(nil, &sent, format{siteCount: testSiteCount}.serializeMessage))
+		requireCondition(t, err == nil && (received.proposalRuns[0].frame != nil) == (transfers == nil), "only a message without transfers offers its frame")
+	}
+}
+
+func TestWriteIsNotReusedWhileASuccessorNamesIt(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	for _, keys := range [][]order.KeyHash{{1}, {2}, {1, 2}} {
+		a.Submit(a.getClock(), Request{Session: SessionID{1, 1}, Keys: keys, Payload: []byte("x"), Done: func(Result) {}})
+	}
+	successor := a.requests.timeouts[2]
+	exchangeMessages(a, b, c)
+	a.requireValue("xxx")
+	requireCondition(t, slices.Equal(a.requests.free, []*request{successor}), "only the write with two predecessors is reused")
 }
