@@ -86,3 +86,11 @@ func TestMovedRequestExpiresBehindNewerWaitingRequest(t *testing.T) {
 	s.runTick()
 	s.expectSent("0:b=2", "0:b=3")
 }
+
+func TestRequestExpiresBehindOneWithALaterDeadline(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].isSilent = true
+	s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
+	s.timeout = MinExecutionTime + 2*tickInterval
+	s.expectOutcome(s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), ReplyUnknown.Data, s.timeout+tickInterval, 1)
+}
