@@ -32,4 +32,13 @@ var localReadMutations = []mutation{
 	{"rule L7: a replica without a clock answers reads", "consensus/replica/lease.go",
 		" && limit != unsynchronizedLimit", "",
 		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},
+	{"rule L7: a salvage precedes the end of the log", "consensus/replica/replica.go",
+		"return r.getLeaseWaitEnd()", "return 0",
+		"testing/nodesim.TestSalvageAfterRestartHasWritesBeyondLeasedEpoch"},
+	{"rule 7: a forward becomes visible after its deadline", "consensus/replica/forward.go",
+		"+s.epoch.getLeases().VisibilityDelay", "",
+		"testing/sim.TestTimedOutWriteDoesNotFollowLaterLocalRead"},
+	{"rule 7: a proposal becomes visible after its deadline", "consensus/replica/request.go",
+		"-e.getLeases().VisibilityDelay", "",
+		"testing/sim.TestTimedOutWriteDoesNotFollowLaterLocalRead"},
 }

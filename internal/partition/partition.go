@@ -175,7 +175,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var batch inputs
-	p.replica.ExecuteLog(p.readClock())
+	p.executeLog()
 	blockedTimer := time.AfterFunc(blockedTimeout, p.markBlocked)
 	defer blockedTimer.Stop()
 	for maintenanceTime := maintenanceInterval; ; {

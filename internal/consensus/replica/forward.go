@@ -40,11 +40,11 @@ func (f format) serializeForwardRun(c *codec.Coder, run *forwardRun) {
 	}
 }
 
-// voidExpiredForward makes the first proposal of a delegate's backlog its own predecessor if its timestamp would
-// pass its deadline. It cannot be dropped, since a stream has no gaps, but rule 8 then voids it at every replica.
+// voidExpiredForward makes the first proposal of a delegate's backlog its own predecessor if it would become visible
+// after its deadline. It cannot be dropped, since a stream has no gaps, but rule 8 then voids it at every replica.
 func (s *stream) voidExpiredForward(now order.Timestamp) {
 	s.forwardDeadlines = s.forwardDeadlines[len(s.forwardDeadlines)-len(s.backlog):]
-	if p := s.backlog[0]; now.Add(s.role.Offset+time.Duration(p.timestamp)) >= s.forwardDeadlines[0] {
+	if p := s.backlog[0]; now.Add(s.role.Offset+time.Duration(p.timestamp)+s.epoch.getLeases().VisibilityDelay) >= s.forwardDeadlines[0] {
 		p.predecessors = []proposalID{{s.epoch.number, s.id, s.getCount() + 1}}
 	}
 }

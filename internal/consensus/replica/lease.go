@@ -73,6 +73,14 @@ func (r *Replica) startLeaseWait(e *epoch) {
 	}
 }
 
+// getLeaseWaitEnd returns zero unless only the wait of rule L5 keeps the frontier in its epoch.
+func (r *Replica) getLeaseWaitEnd() time.Duration {
+	if e := r.epochs.getEpoch(r.positions.frontier.Epoch); e.isLeased() && r.now.Monotonic < e.leasesEndAt && e.getHorizon() == order.MaxTimestamp {
+		return e.leasesEndAt
+	}
+	return 0
+}
+
 // getVisibleLimit returns the highest timestamp of e that may execute (rules L1 and L5).
 func (r *Replica) getVisibleLimit(e *epoch) order.Timestamp {
 	switch {

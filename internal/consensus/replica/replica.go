@@ -157,15 +157,17 @@ func (r *Replica) FlushIfDue(now Clock) *Output {
 	return r.buildFlush()
 }
 
-// ExecuteLog executes and checkpoints what the records of New decide. The driver calls it once, before any
-// input, so that no snapshot of the store lacks a write that is stable in the log.
-func (r *Replica) ExecuteLog(now Clock) {
+// ExecuteLog executes and checkpoints what the records of New decide. The driver calls it before any
+// input, so that no snapshot of the store lacks a write that is stable in the log. A leaseWaitEnd other than zero
+// is the monotonic time at which the driver must repeat the call, because rule L5 has stopped it at the end of an epoch.
+func (r *Replica) ExecuteLog(now Clock) (leaseWaitEnd time.Duration) {
 	defer func(startBatch func(int) bool) { r.executor.startBatch = startBatch }(r.executor.startBatch)
 	r.executor.startBatch = nil
 	for r.processInputs(now); r.scheduler.cancelPrefetchWaits() || r.IsPaused(); {
 		r.processInputs(now)
 	}
 	r.writeCheckpoint()
+	return r.getLeaseWaitEnd()
 }
 
 func (r *Replica) integrateInputs(now Clock) {

@@ -32,6 +32,8 @@ type Scenario struct {
 	Workload     *workload.Workload
 	NodesPerSite int    // 1 by default
 	Scheme       string // auto by default
+	// MaxClockError is that of config.Cluster, for the nodes that start afterwards.
+	MaxClockError time.Duration
 	// Warmup is the start of the load that the latencies exclude.
 	Warmup time.Duration
 	// InjectFaults is optional, and starts with the load. It must leave a connected majority, and no node paused or cut off.

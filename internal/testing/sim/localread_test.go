@@ -208,3 +208,24 @@ func TestGrantFromTheFutureShowsFrozenClock(t *testing.T) {
 	s.runFor(time.Second)
 	s.requireReadKind(0, "BarrierReads")
 }
+
+func TestTimedOutWriteDoesNotFollowLaterLocalRead(t *testing.T) {
+	const visibilityDelay = 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		plan    replica.Plan
+		timeout time.Duration
+	}{
+		"issued":    {buildMajorityPlan(3), visibilityDelay - 3*linkDelay},
+		"forwarded": {buildDelegatePlan(3), visibilityDelay + 3*linkDelay},
+	} {
+		s := startLeasedScript(t, test.plan, visibilityDelay)
+		s.GetLink(1, 0).Delay = 7 * linkDelay
+		s.runFor(time.Second)
+		write := s.nodes[1].Submit(Command{Keys: []Key{0}, Timeout: test.timeout})
+		s.runUntil("the write has timed out", func() bool { return write.IsAnswered })
+		read := s.requireOutcome(s.submitRead(0), replica.OutcomeExecuted)
+		if s.requireConvergence("LocalReads"); write.HasTakenEffect() && read.Lengths[0] == 0 {
+			t.Errorf("the %s write has taken effect after a read that followed its outcome %d", name, write.Result.Outcome)
+		}
+	}
+}
