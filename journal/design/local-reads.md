@@ -47,6 +47,7 @@ Seven nodes and the generator shared four cores of a busy machine, with a bound 
 | --- | --- | --- | --- |
 | Closes up to 7 ms old | 4.6 / 26; 2.9 / 19; 2.2 / 11 | 141 / 217 (beside other tests); 135.4 / 133.7; 135.0 / 136.3 | 0.54 / 0.47; 0.64 / 0.61; 0.62 / 0.58 |
 | 10 ms, and 3 ms of flushes overlap the wait. Stolen CPU: 0.2 to 12 s a run on 32 cores | 2.3 / 12.6; 2.4 / 12.8; 2.2 / 11.7 | 136.4 / 135.1; 136.7 / 137.0; 135.5 / 135.5 | 0.68 / 0.60; 0.65 / 0.69; 0.71 / 0.67 |
+| Three quarters of reads assumed at first: the present version | 2.2 / 16.0; 1.5 / 11.8; 1.6 / 8.3 | 139.0 / 195 (stalled, with failovers); 137.2 / 136.4; 136.4 / 135.0 | 0.57 / 0.74; 0.67 / 0.68; 0.66 / 0.68 |
 
 The second row was a wrong guess. One site waited 7 ms, because the scheme had been chosen before the load for an assumed half of reads, and a better one saved too little for a switch.
 These single pairs have the second row's version:
