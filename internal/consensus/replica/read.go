@@ -416,12 +416,30 @@ func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
 // repeatRead is for a read that has found an expired or changed key. Every replica would queue and execute each key of its
 // proposal, so a large one first takes new barriers for a quarter of its timeout, while the sweep removes expired keys.
 func (r *Replica) repeatRead(q *request) {
-	if !q.isLarge() || q.deadline-r.now.Monotonic < r.limits.RequestTimeout*3/4 {
-		r.convertToProposal(q)
+	if !r.prefersNewBarrier(q) {
+		r.convertWithSuccessors(q)
 		return
 	}
 	q.wasOffloaded = false
 	r.queueForBarrier(q)
+}
+
+func (r *Replica) prefersNewBarrier(q *request) bool {
+	return q.isLarge() && q.deadline-r.now.Monotonic >= r.limits.RequestTimeout*3/4
+}
+
+// convertWithSuccessors is convertToProposal for q and the reads that wait for it (rule 8). Each of those is evaluated
+// only after its predecessors, so it would otherwise cost its pipeline a round trip of its own.
+func (r *Replica) convertWithSuccessors(q *request) {
+	isVisited := map[*request]bool{}
+	for pending := []*request{q}; len(pending) > 0; pending = pending[1:] {
+		for _, successor := range pending[0].successors {
+			if !isVisited[successor] && !successor.isProposal && !r.prefersNewBarrier(successor) {
+				isVisited[successor], pending = true, append(pending, successor)
+			}
+		}
+		r.convertToProposal(pending[0])
+	}
 }
 
 func (r *Replica) hasReachedReadLimit(w waitingRead) bool {

@@ -51,11 +51,7 @@ func TestReadOfSeveralKeysIsProposedAfterSlotWideChange(t *testing.T) {
 	read := a.submitOnKeys(true, "", 1, 2)
 	a.sendTo()
 	b.submitSlotWide("x")
-	exchangeMessages(b, c)
-	passCloseDeadline(b, c)
-	b.sendTo(a)
-	c.sendTo(a)
-	a.requireValue("x")
+	commitWithoutSite(a, b, c)
 	exchangeMessages(a, b, c)
 	requireCondition(t, string(read.Reply) == "x" && read.AttemptCount == 1, "the read runs as a proposal")
 }
