@@ -20,4 +20,7 @@ var collectionRowMutations = []mutation{
 	{"collection rows: the deletion of a slot creates garbage rows", "command/run_rows.go",
 		"x.collections.discardChanges()", "",
 		"command.TestSlotMigrationCopiesAndDeletesAllRowsOfCollections"},
+	{"collection rows: the prefetcher deletes staged pages", "command/collection_prefetch.go",
+		"discardingState{state}", "state",
+		"command.TestLoadPagesDeletesNoStagedPage"},
 }

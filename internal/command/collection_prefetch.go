@@ -7,10 +7,16 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
+// discardingState ignores the writes of sweepStagedPages, which do not wait for commitEntries.
+type discardingState struct{ State }
+
+func (discardingState) Set(_, _ []byte) {}
+func (discardingState) Delete([]byte)   {}
+
 // LoadPages gets from state the pages that payload would access, and calls no other method of it.
 // The rows of state may be outdated or inconsistent.
 func LoadPages(state State, payload []byte) {
-	x, err := acquireExecutor(state, order.Interval{}, payload)
+	x, err := acquireExecutor(discardingState{state}, order.Interval{}, payload)
 	defer x.returnToPool()
 	if err != nil || x.program.validateProgram(payload) != nil {
 		return
