@@ -30,6 +30,6 @@ var collectionMutations = []mutation{
 		"; !isLive {", "; !isLive || true {",
 		"command/collection.TestMembersOfRemovedRangeAreAbsentUntilAddedAgain"},
 	{"collection: a scan step ends between members with one hash", "command/collection/member_index.go",
-		"remainingCount <= 0 && hash > previousHash", "remainingCount <= 0",
+		"min(remainingCount, remainingBytes) <= 0 && hash > previousHash", "min(remainingCount, remainingBytes) <= 0",
 		"command/collection.TestScanStepIncludesAllMembersWithOneHash"},
 }

@@ -3,6 +3,7 @@ package command_test
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -89,6 +90,29 @@ func TestExtremeArgumentsGetOneWellFormedReply(t *testing.T) {
 			if first, err := resp.NewReplyReader(bytes.NewReader(reply)).ReadEncoded(); err != nil || len(first) != len(reply) {
 				t.Fatalf("%.30q: reply %.200q with error %v, expected exactly one value", arguments, reply, err)
 			}
+		}
+	}
+}
+
+func TestMemberScansEndAStepBeforeTheReplyLimit(t *testing.T) {
+	const memberCount = 9
+	database := newDatabase(t)
+	for index := range memberCount {
+		member := strings.Repeat(strconv.Itoa(index), 1<<20-index%2)
+		database.runScript("SADD S " + member + "\nHSET H " + member + " " + member + "\nZADD Z 1 " + member)
+	}
+	for key, expectedCount := range map[string]int{"S": memberCount, "H": 2 * memberCount, "Z": 2 * memberCount} {
+		elementCount := 0
+		for cursor := "0"; elementCount == 0 || cursor != "0"; {
+			reply := database.runLine(key + "SCAN " + key + " " + cursor)
+			if strings.HasPrefix(reply, "-") {
+				t.Fatalf("%sSCAN from cursor %s: reply %q", key, cursor, reply)
+			}
+			words := strings.Fields(reply)
+			cursor, elementCount = words[1], elementCount+len(words[3:])
+		}
+		if elementCount != expectedCount {
+			t.Errorf("%sSCAN returns %d elements, expected %d", key, elementCount, expectedCount)
 		}
 	}
 }

@@ -31,23 +31,26 @@ func (b *base) removeFromIndex(member []byte) (isRemoved bool, err error) {
 	return isRemoved, b.forest.GetError()
 }
 
-// scanIndex visits count entries, at least one, whose hashes are at least cursor, and then all others with the last
+// maxScanBytes of names and values, plus one entry of the largest size, fit in a reply.
+const maxScanBytes = 1 << 20
+
+// scanIndex visits count entries or maxScanBytes, at least one entry, whose hashes are at least cursor, and then all others with the last
 // one's hash. It returns the next hash, or 0 at the end. A full iteration therefore visits a member that exists
 // throughout exactly once, whatever happens to the pages.
 func (b *base) scanIndex(cursor uint64, count int, visit func(btree.Entry)) (nextCursor uint64, err error) {
 	index := b.getMemberIndex()
 	start, _ := index.SeekKey(btree.Key{SortKey: cursor})
-	remainingCount, previousHash := max(count, 1), cursor
+	remainingCount, remainingBytes, previousHash := max(count, 1), maxScanBytes, cursor
 	index.VisitRange(start, index.GetCount(), false, func(entry btree.Entry) bool {
 		hash := entry.GetSortKey()
-		if remainingCount <= 0 && hash > previousHash {
+		if min(remainingCount, remainingBytes) <= 0 && hash > previousHash {
 			nextCursor = hash
 			return false
 		}
 		if hash < previousHash {
 			b.forest.ReportCorruption("the hashes of the member index are out of order")
 		}
-		remainingCount, previousHash = remainingCount-1, hash
+		remainingCount, remainingBytes, previousHash = remainingCount-1, remainingBytes-entry.GetTotalLength(), hash
 		visit(entry)
 		return true
 	})

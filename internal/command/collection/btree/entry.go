@@ -180,10 +180,20 @@ func (e Entry) LoadValue() []byte {
 // GetValueLength returns the length of the value without loading an overflow page.
 func (e Entry) GetValueLength() int {
 	_, value := e.cache.decodeEntry(e.leaf, e.index)
-	if value.isLong {
-		return value.getReference().getSize()
+	return value.getLength()
+}
+
+// GetTotalLength is GetValueLength plus the length of the name.
+func (e Entry) GetTotalLength() int {
+	name, value := e.cache.decodeEntry(e.leaf, e.index)
+	return name.getLength() + value.getLength()
+}
+
+func (f field) getLength() int {
+	if f.isLong {
+		return f.getReference().getSize()
 	}
-	return len(value.data)
+	return len(f.data)
 }
 
 // ValidatePage returns an ErrCorrupt unless data has the structure of a page. It follows no reference.
