@@ -154,6 +154,10 @@ func TestRepliesMatchRedis(t *testing.T) {
 }
 
 func TestTableMatchesRedis(t *testing.T) {
+	firstKeysByName := map[string]int{
+		"zunionstore": 1, "zinterstore": 1, "zdiffstore": 1, "msetex": 2, "zunion": 2, "zinter": 2, "zdiff": 2,
+		"zintercard": 2, "sintercard": 2, "zmpop": 2, "lmpop": 2, "bzmpop": 3, "blmpop": 3,
+	}
 	redis := startRedis(t)
 	for _, spec := range command.ListSpecs() {
 		reply := formatReply(redis.runLine("COMMAND INFO " + spec.Name))
@@ -164,6 +168,9 @@ func TestTableMatchesRedis(t *testing.T) {
 		prefix := fmt.Sprintf("*1 *10 %s :%d *%d%s :%d :%d :%d ", spec.Name, spec.Arity, len(spec.Flags), flags, spec.FirstKey, spec.LastKey, spec.KeyStep)
 		if spec.FindKeys != nil { // The table has a fixed first key instead of the flag.
 			prefix = fmt.Sprintf("*1 *10 %s :%d *%d%s +movablekeys ", spec.Name, spec.Arity, len(spec.Flags)+1, flags)
+			if index := firstKeysByName[spec.Name]; spec.KeyRange != (registry.KeyRange{FirstKey: index, LastKey: index, KeyStep: 1}) {
+				t.Errorf("%s has the keys %+v, expected only argument %d", spec.Name, spec.KeyRange, index)
+			}
 		}
 		if !strings.HasPrefix(reply, prefix) {
 			t.Errorf("the table has %q, Redis has %.120q", prefix, reply)
