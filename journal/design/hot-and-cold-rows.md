@@ -68,7 +68,7 @@ Parts measured apart:
 | Change | Effect |
 | --- | --- |
 | Copying ranges of the hot run, instead of passing it through the loser tree | Flushes went from 4.1 to 3.4 µs, but unchanged code got as much faster between those runs. No gain is shown |
-| S2 compression of change files | 0.5 µs, for 24 MB a file instead of 57, or about 190 bytes a write. Compressed tables might gain the same on main |
+| S2 compression of change files | 0.5 µs, for 24 MB a file instead of 57, which saves about 250 bytes a write. Compressed tables might gain the same on main |
 
 ## Wrong guesses
 
@@ -80,7 +80,7 @@ Parts measured apart:
 
 ## What remains
 
-A write changes about eight rows. Each is copied to the journal, a sorted batch, a run, the row table, the hot run and a file. No function of the writer has over a sixth of its time,
+A write changes about nine rows. Each is copied to the journal, a sorted batch, a run, the row table, the hot run and a file. No function of the writer has over a sixth of its time,
 so tuning will not reach the 8 to 10 µs expected from the prototype. A replica that does not sweep is at 26. The copies must go. These stages are not built:
 
 2. **Hot rows live only in the row table.** A row's header gets its change file's number and the insertion flag, and a hot row is not evicted. A deleted row that
