@@ -80,14 +80,14 @@ Parts measured apart:
 
 ## What remains
 
-A write changes about nine rows. Each is copied to the journal, a sorted batch, a run, the row table, the hot run and a file. No function of the writer has over a sixth of its time,
+A write changes about ten rows. Each is copied to the journal, a sorted batch, a run, the row table, the hot run and a file. No function of the writer has over a sixth of its time,
 so tuning will not reach the 8 to 10 µs expected from the prototype. A replica that does not sweep is at 26. The copies must go. These stages are not built:
 
 2. **Hot rows live only in the row table.** A row's header gets its change file's number and the insertion flag, and a hot row is not evicted. A deleted row that
    Pebble has stays as a tombstone. A checkpoint appends the journal's changes unsorted, and a restart replays the files into the table. Rows become cold
    by a scan of the oldest segments, and only they are sorted. That removes the sort, the run, the merge, the hot run and its memory: about 4 µs.
    Iteration by slot needs a list of the hot rows of each slot, sorted on demand. A snapshot can instead move all hot rows to Pebble first, as a stop does.
-3. **Deadlines in a timing wheel.** About half of the changes are index rows. Derive them from the records when those become cold, and for snapshots and digests, whose
+3. **Deadlines in a timing wheel.** By the workload's mix, a third to a half of the changes are index rows. Derive them from the records when those become cold, and for snapshots and digests, whose
    content must not change. The sweep then takes hot deadlines from the wheel, with no scan, tombstone or map of collected rows.
 4. **Execution updates the table in place,** and the journal keeps before-images for `TakeSnapshotAt` and stale reads. That removes the writer's second lookup, about 2 µs.
 5. **Cold rows in append-only files,** with only an index entry in memory, against Pebble. After stage 1 it can gain at most 2.5 µs here, and more with a small cache.
