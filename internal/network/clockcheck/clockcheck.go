@@ -77,8 +77,16 @@ func (c *Checker) getUnsteppedTime(now *clock.Readings) order.Timestamp {
 	return order.Timestamp(c.baseOffset.Load()).Add(now.Monotonic)
 }
 
+func (c *Checker) getTolerance() time.Duration { return 2*c.MaxClockError + asymmetryAllowance }
+
 func (c *Checker) agreesWithPeers(wall order.Timestamp, now *clock.Readings) bool {
-	return wall.Sub(now.Protocol).Abs() <= 2*c.MaxClockError+asymmetryAllowance
+	return wall.Sub(now.Protocol).Abs() <= c.getTolerance()
+}
+
+// isSmallStep reports whether another node can trust a clock without that step while this one trusts its own. The peers
+// cannot confirm such a step: the protocol clock follows a wrong clock that is the median of the running sites, and returns slowly.
+func (c *Checker) isSmallStep(step time.Duration) bool {
+	return step.Abs() <= 2*c.getTolerance()+asymmetryAllowance
 }
 
 func (c *Checker) findDoubt(now *clock.Readings, unstepped order.Timestamp) Doubt {
@@ -88,7 +96,7 @@ func (c *Checker) findDoubt(now *clock.Readings, unstepped order.Timestamp) Doub
 		return DoubtKernel
 	case now.Protocol == 0 || now.Interval.Latest == 0:
 		return DoubtUncompared
-	case isInInterval && c.agreesWithPeers(now.Wall, now) && c.agreesWithPeers(unstepped, now):
+	case isInInterval && c.agreesWithPeers(now.Wall, now) && c.isSmallStep(now.Wall.Sub(unstepped)):
 		return ""
 	case now.Wall.Sub(unstepped).Abs() > c.MaxClockError:
 		return DoubtStep
@@ -118,9 +126,9 @@ func (c *Checker) GetDoubt() Doubt {
 	return c.findDoubt(&now, c.getUnsteppedTime(&now))
 }
 
-// adoptCorrection accepts a step once the peers contradict only the earlier clock.
+// adoptCorrection accepts a large step once the peers agree with it.
 func (c *Checker) adoptCorrection() {
-	if now := c.TakeReadings(); c.agreesWithPeers(now.Wall, &now) && !c.agreesWithPeers(c.getUnsteppedTime(&now), &now) {
+	if now := c.TakeReadings(); c.agreesWithPeers(now.Wall, &now) && !c.isSmallStep(now.Wall.Sub(c.getUnsteppedTime(&now))) {
 		c.resetBase()
 	}
 }

@@ -45,6 +45,8 @@ func TestBoundsContainTheTrueTimeAfterEachFault(t *testing.T) {
 		"step within interval":  {after: testHost{wallError: 20 * time.Millisecond}, expected: DoubtStep, expectedToLast: DoubtStep},
 		"large step back":       {after: testHost{wallError: -large}, expected: DoubtStep, expectedToLast: DoubtStep},
 		"step of most clocks":   {after: testHost{wallError: large, intervalError: large}, expected: DoubtStep, expectedToLast: DoubtStep},
+		"step of the median":    {after: testHost{wallError: -3 * small, protocolError: -3 * small}},
+		"small correction":      {before: testHost{wallError: 3 * small}},
 		"step of the others":    {after: testHost{intervalError: large}, expected: DoubtPeers, expectedToLast: DoubtPeers},
 		"wrong from the start":  {before: testHost{wallError: 3 * small}, after: testHost{wallError: 3 * small}, expected: DoubtPeers, expectedToLast: DoubtPeers},
 		"corrected by a step":   {before: testHost{wallError: large}, expected: DoubtStep},
