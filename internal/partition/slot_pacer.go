@@ -17,6 +17,8 @@ const (
 	drainingRatio = 0.85
 	// A slot may always have minSlotShare of the started cost. An overload by many slots is thus left to the limiter.
 	minSlotShare = 0.125
+	// Below minUtilization, the rate stems from an overload that has ended, and would take seconds to reach the capacity.
+	minUtilization = 0.25
 	// minSlotRate is in units a second.
 	minSlotRate = 100
 	// rateSmoothing is the weight of one window in a mean rate, and that of the peers' rates in slotRate.
@@ -30,13 +32,15 @@ type slotPacer struct {
 	nextStartTimes *[slotmap.SlotCount]time.Duration
 	// The rates are in units a second. slotRate is the limit, and the others are means over all slots.
 	slotRate, startRate, finishRate float64
+	// utilization is the mean fraction of the time for which the replica works or is congested.
+	utilization float64
 	// pacingEnd is extended by each saturated window and each delayed operation.
 	pacingEnd time.Duration
 
 	// These describe the current window.
-	startedCost, finishedCost int
-	congestedDuration         time.Duration
-	hasDelayed                bool
+	startedCost, finishedCost       int
+	workDuration, congestedDuration time.Duration
+	hasDelayed                      bool
 
 	windowStart, lastStepEnd, workStart time.Duration
 	hasWork                             bool
@@ -58,6 +62,7 @@ func (s *slotPacer) recordStep(start, end time.Duration, hasWork bool, queueDela
 	if !s.hasWork {
 		s.workStart = start
 	}
+	s.workDuration += end - max(s.workStart, s.lastStepEnd)
 	if delay := end - s.workStart + queueDelay; delay > maxUncongestedDelay {
 		s.congestedDuration += min(end-s.lastStepEnd, delay-maxUncongestedDelay)
 	}
@@ -74,8 +79,18 @@ func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64)
 	congestion, hasDelayed := float64(s.congestedDuration)/float64(window), s.hasDelayed && s.nextStartTimes != nil
 	s.startRate += rateSmoothing * (float64(s.startedCost)/window.Seconds() - s.startRate)
 	s.finishRate += rateSmoothing * (float64(s.finishedCost)/window.Seconds() - s.finishRate)
-	s.windowStart, s.startedCost, s.finishedCost, s.congestedDuration, s.hasDelayed = now, 0, 0, 0, false
-	if isSaturated || hasDelayed {
+	if s.utilization += rateSmoothing * (min(float64(s.workDuration)/float64(window)+congestion, 1) - s.utilization); isSaturated {
+		s.utilization = 1
+	}
+	s.windowStart, s.startedCost, s.finishedCost, s.workDuration, s.congestedDuration, s.hasDelayed = now, 0, 0, 0, 0, false
+	var reportedRate uint32
+	if hasDelayed && s.utilization >= minUtilization {
+		reportedRate = uint32(s.slotRate)
+	}
+	peerRate := shareRate(reportedRate)
+	if s.utilization < minUtilization && peerRate == 0 {
+		s.pacingEnd = now
+	} else if isSaturated || hasDelayed {
 		s.pacingEnd = now + maxAdmissionWait
 	}
 	switch drainingRate := drainingRatio * s.finishRate; {
@@ -88,11 +103,7 @@ func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64)
 	default:
 		s.slotRate *= 1 + slotRateGain*(targetCongestion-congestion)
 	}
-	var reportedRate uint32
-	if hasDelayed {
-		reportedRate = uint32(s.slotRate)
-	}
-	if peerRate := shareRate(reportedRate); peerRate > 0 {
+	if peerRate > 0 {
 		s.slotRate += rateSmoothing * (peerRate - s.slotRate)
 	}
 	s.slotRate = max(s.slotRate, minSlotShare*s.startRate, minSlotRate)
