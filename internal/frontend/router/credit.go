@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -12,7 +13,7 @@ const (
 	CreditGrowth = 32
 	// MaxCreditCost is the sum of Reply.Cost that a connection's credits converge to.
 	MaxCreditCost = 8192
-	// One reply closes 1/creditSmoothing of the distance to that, so a preempted execution has little effect.
+	// One reply closes at most 1/creditSmoothing of the distance to that, so a preempted execution has little effect.
 	creditSmoothing = 8
 	// creditLifetime is how long credits remain while less than 1/CreditGrowth of them is used.
 	creditLifetime = 10 * time.Second
@@ -48,6 +49,8 @@ func (c *Credits) ReturnCredit() { c.usedCount.Add(-1) }
 // RecordCost takes a Reply.Cost above 0, before ReturnCredit. Unused credits do not grow, and at least one remains.
 func (c *Credits) RecordCost(cost uint16) {
 	count, usableCount := c.getCount(), max(CreditGrowth*c.usedCount.Load(), InitialCreditCount)
-	change := min((MaxCreditCost/int64(cost)-count)/creditSmoothing, CreditGrowth, max(usableCount-count, 0))
+	// With a weight in proportion to cost, the credits converge to MaxCreditCost divided by the mean cost.
+	weight := min(float64(cost)*CreditGrowth/MaxCreditCost, 1.0/creditSmoothing)
+	change := min(int64(math.Ceil(weight*float64(MaxCreditCost/int64(cost)-count))), max(usableCount-count, 0))
 	c.countOffset.Store(count + change - InitialCreditCount)
 }

@@ -58,3 +58,22 @@ func TestCostInAForwardedReplyReachesTheConnection(t *testing.T) {
 		t.Errorf("the connection has %d credits; expected fewer than %d", count, InitialCreditCount)
 	}
 }
+
+func TestCreditsConvergeToTheMeanCost(t *testing.T) {
+	const period, outlierCost, meanCost = 10, 11, 2
+	var credits Credits
+	for index := range 1000 * period {
+		for credits.HasCredit() {
+			credits.TakeCredit(time.Unix(1, 0))
+		}
+		if index%period == 0 {
+			credits.RecordCost(outlierCost)
+		} else {
+			credits.RecordCost(1)
+		}
+		credits.ReturnCredit()
+	}
+	if ratio := float64(credits.getCount()*meanCost) / MaxCreditCost; ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("there are %d credits; expected about %d", credits.getCount(), MaxCreditCost/meanCost)
+	}
+}
