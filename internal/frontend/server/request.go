@@ -19,6 +19,7 @@ type request struct {
 	isRead           bool
 	returnsValues    bool // true for every read
 	deferred         deferredReplies
+	replyKey         replyKey // 0 unless it is a read of values
 	inFlightBytes    int
 	routedBytes      int
 	reservedBytes    int
@@ -28,6 +29,7 @@ type request struct {
 	chargedKeys      []order.KeyHash
 	fanOut           *fanOut       // nil for at most one operation
 	stepwiseExec     *stepwiseExec // nil for any other request
+	hasRecordedSize  bool          // in the replySizeTable, at its submission
 	hasCredit        bool          // of pipeline.credits
 	needsArrayHeader bool          // see command.Call
 

@@ -104,6 +104,7 @@ type Server struct {
 	startTime         time.Time
 	view              atomic.Pointer[siteView]
 	isDraining        atomic.Bool
+	replySizes        replySizeTable
 	memory            memoryBudget
 	idleClients       idleQueue
 	goroutines        sync.WaitGroup

@@ -119,7 +119,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
 		}
 	}
-	recordedBytes := 0
+	recordedBytes := c.server.replySizes.predictSize(r, &operations[0])
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
 			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
