@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/vurelia/onetrip/internal/consensus/order"
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
 
 // flushPipeline follows a flush from its Output to its sync.
 //
@@ -10,7 +14,7 @@ type flushPipeline struct {
 	isSyncing    bool
 	startedAt    Clock // of the last flush
 	syncedOffset LogOffset
-	// slowSyncCount is the number of syncs in a row for which isSyncSlow held.
+	// slowSyncCount is the number of syncs in a row that exceeded SilenceTimeout by IdleInterval. With shorter ones, most writes commit.
 	slowSyncCount int
 	rewrite       logRewrite
 	// isMetadataChanged means that the next record must have metadata.
@@ -34,14 +38,14 @@ func (f *flushPipeline) finishSync(offset LogOffset) {
 	f.isSyncing, f.syncedOffset = false, offset
 }
 
-// isSyncSlow reports whether the last flush can have lasted for the silence timeout by the next step.
-func (r *Replica) isSyncSlow() bool {
-	return r.now.Monotonic-r.flush.startedAt.Monotonic >= r.limits.SilenceTimeout-r.limits.IdleInterval
+func (r *Replica) getFlushDuration() time.Duration {
+	return r.now.Monotonic - r.flush.startedAt.Monotonic
 }
 
-// CountSlowSyncs returns how many syncs in a row, including one in flight, have made this replica silent for its peers.
+// CountSlowSyncs returns how many syncs in a row have made this replica silent for its peers. It includes one in flight
+// that can do so by the next step.
 func (r *Replica) CountSlowSyncs() int {
-	if r.flush.isSyncing && r.isSyncSlow() {
+	if r.flush.isSyncing && r.getFlushDuration() >= r.limits.SilenceTimeout-r.limits.IdleInterval {
 		return r.flush.slowSyncCount + 1
 	}
 	return r.flush.slowSyncCount
@@ -103,7 +107,7 @@ func (r *Replica) addFacts() {
 // NotifySynced reports that the last Output's record is durable at offset and its messages are sent.
 // For an Output without a record, offset is that of the previous one.
 func (r *Replica) NotifySynced(offset LogOffset) {
-	if r.flush.finishSync(offset); r.isSyncSlow() {
+	if r.flush.finishSync(offset); r.getFlushDuration() >= r.limits.SilenceTimeout+r.limits.IdleInterval {
 		r.flush.slowSyncCount++
 	} else if len(r.flush.output.Record) > 0 {
 		r.flush.slowSyncCount = 0
