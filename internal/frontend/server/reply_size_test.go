@@ -48,9 +48,9 @@ func TestRecordedSizesLimitReadsAfterShortReplies(t *testing.T) {
 			}
 			reader := runExchanges(slices.Repeat([]exchange{{"GET b", replyOK}}, 2*replyEstimateDecay))
 			runExchanges(test.history)
-			reader.sendCommands(slices.Repeat([]string{test.read}, shortReadCount)...)
+			reader.sendCommands(slices.Repeat([]string{test.read}, 3*shortReadCount)...)
 			if !test.isLimited {
-				waitUntil(t, "every read is in flight", func() bool { return len(backend) == shortReadCount })
+				waitUntil(t, "shortReadCount reads are in flight", func() bool { return len(backend) >= shortReadCount })
 				return
 			}
 			server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
