@@ -92,20 +92,39 @@ func TestKeysReturnsEachKeyOnceDuringASlotMove(t *testing.T) {
 }
 
 func TestMovingSlotWithChangingLongValuesFailsNoCommand(t *testing.T) {
+	runMoveOfChangingKeys(t, "OK", func(key string) []any { return []any{"SET", key, strings.Repeat("v", 100_000)} },
+		func(key string, _ int) []any { return []any{"APPEND", key, "x"} })
+}
+
+func TestMovingSlotWithChangingPagesFailsNoCommand(t *testing.T) {
+	const fieldCount = 350
+	buildWrite := func(key, prefix, value string) []any {
+		arguments := []any{"HSET", key}
+		for field := range fieldCount {
+			arguments = append(arguments, fmt.Sprint(prefix, field), value)
+		}
+		return arguments
+	}
+	runMoveOfChangingKeys(t, strconv.Itoa(fieldCount), func(key string) []any { return buildWrite(key, "long", strings.Repeat("v", 300)) },
+		func(key string, index int) []any { return buildWrite(key, "", strconv.Itoa(index)) })
+}
+
+// runMoveOfChangingKeys creates the keys of one slot, and moves it while they get 40 changes a second, each with an integer reply.
+func runMoveOfChangingKeys(t *testing.T, creationReply string, buildCreation func(key string) []any, buildChange func(key string, index int) []any) {
 	runOnEquidistantSites(t, 400*time.Millisecond, func(t *testing.T, p procedure) {
-		const keyCount, valueBytes = 120, 100_000
+		const keyCount = 120
 		tag := 0
 		for slotmap.GetSlot(fmt.Append(nil, tag)) != 0 {
 			tag++
 		}
 		formatKey := func(index int) string { return fmt.Sprintf("{%d}log:%d", tag, index%keyCount) }
 		for index := range keyCount {
-			p.waitForReply(p.Sites[0][0], "OK", "SET", formatKey(index), strings.Repeat("v", valueBytes))
+			p.waitForReply(p.Sites[0][0], creationReply, buildCreation(formatKey(index))...)
 		}
 		var mutex sync.Mutex
 		var failures []string
 		p.runDuringSlotMove(45*time.Second, 25*time.Millisecond, 1, func(m *Machine, index int) {
-			reply := p.runCommand(m, "APPEND", formatKey(index), "x")
+			reply := p.runCommand(m, buildChange(formatKey(index), index)...)
 			if _, err := strconv.Atoi(reply); err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -114,7 +133,7 @@ func TestMovingSlotWithChangingLongValuesFailsNoCommand(t *testing.T) {
 		})
 		knownissue.ExpectFailure(t, func() error {
 			if len(failures) > 0 {
-				return fmt.Errorf("%d APPENDs failed, the first with %q", len(failures), failures[0])
+				return fmt.Errorf("%d changes failed, the first with %q", len(failures), failures[0])
 			}
 			return nil
 		})
