@@ -31,7 +31,7 @@ type history struct {
 	departures map[Key]int
 	// executionIndexes has the order in which the writes were first executed by any replica.
 	executionIndexes map[*Operation]int
-	// unrevealed writes were executed only by a node that isHidingWrites, and no read has seen them (rule L7).
+	// unrevealed writes were executed only by a node that isHidingWrites, and no client has seen them (rule L7).
 	unrevealed map[*Operation]bool
 	// lastRead is the last read that differed from the read before it.
 	lastRead *Operation
@@ -189,6 +189,7 @@ func (h *history) checkAnswer(operation *Operation) {
 	case !operation.HasTakenEffect():
 		c.failf("%v is acknowledged without effect", operation)
 	default:
+		h.revealWrite(operation)
 		for index, key := range operation.Keys {
 			if operation.Lengths[index] != operation.indexes[key]+1 {
 				c.failf("%v has the reply %v; its indexes are %v", operation, operation.Lengths, operation.indexes)
