@@ -23,4 +23,7 @@ var collectionRowMutations = []mutation{
 	{"collection rows: the prefetcher deletes staged pages", "command/collection_prefetch.go",
 		"discardingState{state}", "state",
 		"command.TestLoadPagesDeletesNoStagedPage"},
+	{"collection rows: the sweep ignores the time of its steps", "partition/sweep_pages.go",
+		"pageSweepPeriodFactor = 8", "pageSweepPeriodFactor = 0",
+		"partition.TestPageSweepFollowsItsExecutionTime"},
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
@@ -36,6 +37,8 @@ func (p *Partition) runSweeper(ctx context.Context) {
 	defer proposer.Wait()
 	defer close(scans)
 	proposer.Go(func() { p.proposeSweeps(ctx, scans, watchdog) })
+	searchGarbage, stopPageSweeper := p.startPageSweeper(ctx)
+	defer stopPageSweeper()
 	for rowLimit, proposedLimit := sweepRowLimit, sweepRowLimit; ; {
 		ticks := ticker.C
 		if !p.GetStatus().ShouldSweep {
@@ -62,7 +65,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		if p.GetStatus().Configuration.IsRestoring() { // A restore resumes from its tokens, however old they are.
 			operations = slices.DeleteFunc(operations, command.IsTokenSweep)
 		}
-		operations = append(operations, p.options.Machine.CollectGarbage()...)
+		searchGarbage(owned)
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		} else if status.IsCoordinator {
@@ -71,17 +74,25 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		if len(operations) == 0 {
 			continue
 		}
-		for index := range operations {
-			operations[index].Claims = owned
-		}
 		waitStart := time.Now()
 		select {
 		case <-ctx.Done():
 			return
-		case scans <- operations:
+		case scans <- claimSlots(operations, owned):
 		}
 		proposedLimit, rowLimit = rowLimit, adjustRowLimit(proposedLimit, time.Since(waitStart))
 	}
+}
+
+func claimSlots(operations []command.Operation, owned slotmap.Table) []command.Operation {
+	for index := range operations {
+		operations[index].Claims = owned
+	}
+	return operations
+}
+
+func isSweepAnswered(result replica.Result) bool {
+	return result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved
 }
 
 // adjustRowLimit returns the limit of the next scan, after a wait for the proposals of one with rowLimit. Rows that are
@@ -101,9 +112,9 @@ func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Op
 			if !window.acquireCost(ctx, cost) {
 				return
 			}
-			p.proposeSweep(operation, func(result replica.Result) {
+			p.proposeSweep(operation, false, func(result replica.Result) {
 				window.answers <- sweepAnswer{cost, p.getSweepCostLimit()}
-				watchdog.RecordAttempt(result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
+				watchdog.RecordAttempt(isSweepAnswered(result))
 			})
 		}
 	}
@@ -138,8 +149,8 @@ func (w *sweepWindow) acquireCost(ctx context.Context, cost int) bool {
 	return true
 }
 
-func (p *Partition) proposeSweep(operation command.Operation, done func(replica.Result)) {
+func (p *Partition) proposeSweep(operation command.Operation, isMeasured bool, done func(replica.Result)) {
 	p.inbox.addCall(func() {
-		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, Done: done})
+		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, IsMeasured: isMeasured, Done: done})
 	})
 }
