@@ -32,11 +32,13 @@ With round trips of 120 ms and about 5,000 `ZADD`s a second, the fenced pass of 
 Each write dirties a page, so this is [the bug of long values](../bugs/moving-long-values-fails-commands.md), whose entry explains why a larger window was rejected. `TestMovingSlotWithChangingPagesFailsNoCommand` is the expected failure.
 My first two runs showed no pause, because I had wrongly assumed that the high slots move.
 
-### Smaller ones (open, without tests)
+### Smaller ones (open)
 
 - A blocked client that pipelines 3 MB and then closes still pops one member: its FIN waits behind the unread input. A close, a reset and a close after a short pipeline pop nothing.
+  A fix must read ahead or disconnect while the client waits. `TestWaiterThatClosesAfterLongPipelinePopsNothing` is the expected failure.
 - Removing a range of 11 sorted members of 1 MiB exceeds the work limit, and is refused.
-- A `ZADD` of 4,000 random members to a million exceeds that limit too.
+  The removal loads each name of a boundary leaf to delete its index entry. `TestRangeRemovalOfLongMembersIsWithinWorkLimit` is the expected failure.
+- A `ZADD` of 4,000 random members to a million exceeds that limit too, as documented. It has no test.
 
 ## What held
 

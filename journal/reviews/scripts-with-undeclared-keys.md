@@ -36,6 +36,7 @@ The examples of "Coming from Redis" work. The page omitted local reads, and that
 | [A table of 4,000 Unix times exceeded the step limit](../bugs/lua-table-length.md) | Collisions cost the entries visited |
 
 A full hash part is rebuilt for each insertion that follows a removal, and each rebuild is charged. So 5,000 such pairs on exactly 1,024 keys still exceed the step limit.
+Spare capacity would change the order of traversal from that of Redis, and uncharged rebuilds would leave the time of a script unbounded by its steps. `TestReplacingKeysOfFullLuaTableIsWithinStepLimit` is the expected failure.
 
 ## A hold in Lua
 
