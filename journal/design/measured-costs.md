@@ -47,4 +47,4 @@ My first version measured only time. A `RENAME` copies 1 MB quickly and the stor
 
 - Commands that turn costly at once are admitted at their earlier cost for one round trip, if they come from hundreds of connections, or from one whose credits have just grown.
   `partition.TestScriptThatBecomesLongStallsNoPartition` is expected to fail. Only the limit in each proposal would end that.
-- A connection that has had short replies no longer knows the long values of another node before it reads them. Replies beyond the limit on unread ones get `-OVERLOADED`.
+- Without the table of reply sizes, most of a pipeline of long reads got `-OVERLOADED` after short replies. A [review](../reviews/flow-control.md) restored it for reads.
