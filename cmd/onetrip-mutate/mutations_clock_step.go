@@ -64,7 +64,7 @@ var clockStepMutations = []mutation{
 		"testing/nodesim.TestOneWitnessOfAPendingStepInformsRebootedSites"},
 	{"rule S3: a lower end stays beyond a compensated clock", "network/clock/estimator.go",
 		"e.interval.limitLowerEnd(peer)", "",
-		"testing/nodesim.TestSiteWithARightClockEndsNoHoldAfterMostClocksWereReset"},
+		"network/clock.TestOnePeerLowersTheLowerEndOfASiteThatMissedAStepBack"},
 	{"rule S3: a returning site advances a continued cluster time", "network/clock/estimator.go",
 		" && e.pendingStep == 0 {", " {",
 		"testing/nodesim.TestSiteWithARightClockEndsNoHoldAfterMostClocksWereReset"},

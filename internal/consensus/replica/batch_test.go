@@ -185,17 +185,20 @@ func (m refundMachine) Read(payload []byte) ([]byte, bool) {
 	return []byte(m.value), string(payload) != "p"
 }
 
+// A small second read becomes a proposal with the first, and a large one stays a read.
 func TestRule8ReadInBatchFollowsItsPredecessor(t *testing.T) {
-	a, b, c := startNodes(t, buildTestPlan(false))
-	b.executor.machine = refundMachine{b.state}
-	b.takeBatches()
-	a.submitRequest("x")
-	exchangeMessages(a, b, c)
-	b.submitInSession(true, "p")
-	read := b.submitInSession(true, "")
-	exchangeMessages(a, b, c)
-	requireCondition(t, len(b.executor.nextWork.reads) == 2, "both reads are in the next batch")
-	b.finishBatches()
-	exchangeMessages(a, b, c)
-	requireCondition(t, string(read.Reply) == "xp", "the second read follows the proposal of the first")
+	for _, payloadSize := range []int{0, 1 << 20} {
+		a, b, c := startNodes(t, buildTestPlan(false))
+		b.executor.machine = refundMachine{b.state}
+		b.takeBatches()
+		a.submitRequest("x")
+		exchangeMessages(a, b, c)
+		b.submitInSession(true, "p")
+		read := b.submitInSession(true, string(make([]byte, payloadSize)))
+		exchangeMessages(a, b, c)
+		requireCondition(t, len(b.executor.nextWork.reads) == 2, "both reads are in the next batch")
+		b.finishBatches()
+		exchangeMessages(a, b, c)
+		requireCondition(t, string(read.Reply) == "xp", "the second read follows the proposal of the first")
+	}
 }
