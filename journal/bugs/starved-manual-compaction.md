@@ -12,7 +12,7 @@ exactly that value, while level 0 was compacted again and again. The debt is con
 A compaction of all levels is a manual one, and the scheduler grants every compaction while it is pending. Pebble's `pickAnyCompaction` tries its own
 picks first, and had one whenever level 0 had 4 sublevels. A paced compaction lasts longer than 4 flushes. So Pebble always had a pick, and the
 manual compaction never started. That fits the report: 2 million keys take about 40 s at the lowest rates, which is five flushes, and only the nodes whose
-sample of 16 rows reached its threshold would be affected. The cluster run itself was not repeated.
+sample of 16 rows reached its threshold would be affected. A [review](../reviews/storage-and-reuse.md#compaction) repeated the cluster run.
 
 `TestCompactionOfAllLevelsEndsUnderLoad` flushes 8 times during each compaction. The store was rewritten until the test stopped flushing.
 
