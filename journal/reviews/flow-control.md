@@ -4,7 +4,7 @@ I compared flow control with `cbe2d2a`, in the node simulator and on real proces
 
 ## Finds
 
-All four are fixed. Each test fails without its fix.
+All four are fixed, the first [only in part](#intermittent-tests). Each test fails without its fix.
 
 | Trigger | `cbe2d2a` | With the defect | Fixed | Test |
 | --- | --- | --- | --- | --- |
@@ -49,3 +49,40 @@ Seven nodes on two shared cores, with 224,000 `SET`s offered a second, still giv
 | Those of the throttle, the queue, the inbox and unknown writes | Only calls changed |
 | `TestMovingSlotWithChangingLongValuesFailsNoCommand` | Refactored with equal parameters. No other simulation of `cbe2d2a` changed |
 | `TestHotShowLeavesOtherShowsTheirCapacityAndLatency` | It went from seven sites to three, because a site became a learner in one run of fifty. That cause remains, and no test enforces the bound on ring7 |
+
+## Second review
+
+### Hot show at seven sites
+
+`TestHotShowAtSevenSitesDoesNotDelayOtherShows` restores the load and the bounds from before `922a2b91`. Seeds 1 to 60 all met them, so I have no failing seed.
+That does not show a fix: at one failure in fifty, 60 runs pass with a probability of 30%.
+
+A pinned seed would not be stable anyway. CI runs seed 1, and a seed replays only at the same commit and Go version, since any change of messages or goroutines alters the later random choices.
+So the test uses `ExpectIntermittentFailure`. It always requires right answers and timely replies of the booking load, but enforces the bounds only with `ONETRIP_STRICT=1`. The three-site test enforces its own as before.
+
+### Long values
+
+The gap is in the product, so a test cannot restore the bound. `TestLongValuesOfAnotherNodeLimitWritesInFlight` has the bound of `cbe2d2a`, 32 writes of 1 MiB, and is expected to fail.
+With the initial credits 64 are in flight, and after 64 cheap writes 1,036, in each of 30 runs. `cbe2d2a` held the bound for values that the node had seen, so for those this is a regression.
+
+### Intermittent tests
+
+I ran the nine new node simulations with the overlay and flags of `make simulation`, on seeds 1 to 18. Eight had no unexpected result, which excludes only frequent failures.
+Fifteen unit tests of flow control had the same result in ten runs on one core.
+
+`TestBulkLoadOfOneSlotSucceedsAfterAProcessorStall` got `-OVERLOADED` on 2 of 18 seeds, so an unrelated commit could have made it fail in CI. I did not find the cause.
+I guessed that the pipeline merely starts too early, but with 0.9 s after the stall instead of 0.5 s, 2 of 100 seeds still failed. With `minUtilization` at 0, 24 of 24 did, so the fix does help.
+
+The simulation keeps its parameters, and that refusal is now an intermittent known issue, which is weaker. `TestDelayedWritesDoNotExtendPacingOfAnIdleReplica` enforces the fix itself, without a seed. To reproduce the refusal:
+
+```sh
+ONETRIP_STRICT=1 make simulation SIMULATION_FLAGS='-run BulkLoadOfOneSlot -seed-count 50'
+```
+
+### Other changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `615ddc35`, `TestRule8ReadInBatchFollowsItsPredecessor` | Stricter. It keeps the earlier case, and catches its mutant |
+| `615ddc35`, the mutation of `limitLowerEnd` | Acceptable. No test changed, and the unit test catches the mutant by the rule's own invariant, with a lower end 62 s too late. But the mutation no longer shows that a client needs this limit. I did not verify that rule S8 is what masks it |
+| `68f15b49`, `step_limit.txt` | Sound. The case of 1,000 colliding keys now ends within the limit, after 821,072 steps and 2.2 ms. That is 2.7 ns a step, against 3.9 for a plain loop, so it is not undercharged. 4,000 keys reach the limit in 5.2 ms. The added case covers the new charge of `GetField`: without its reads it takes 452,076 steps. The bounds on time and heap are unchanged |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -47,4 +48,40 @@ func TestDeletedLongValuesDoNotLimitWrites(t *testing.T) {
 	}
 	client.sendCommands(writes...)
 	waitUntil(t, "every INCR is in flight", func() bool { return len(backend) == keyCount })
+}
+
+// The server has no table of stored lengths, as for the values of another node.
+func TestLongValuesOfAnotherNodeLimitWritesInFlight(t *testing.T) {
+	const expectedCount = maxInFlightBytes / rowformat.MaxValueBytes
+	for name, cheapWriteCount := range map[string]int{"initial credits": 0, "grown credits": router.InitialCreditCount} {
+		t.Run(name, func(t *testing.T) {
+			backend := newManualBackend()
+			server := startServerWithBackend(t, backend)
+			client := server.connectClient()
+			client.sendCommands("SET long " + strings.Repeat("v", rowformat.MaxValueBytes))
+			testutil.ReceiveValue(t, backend)(replyOK)
+			client.expectReplies("OK")
+			server.mutex.Lock()
+			credits := &server.connections[1].pipeline.credits
+			server.mutex.Unlock()
+
+			client.sendCommands(slices.Repeat([]string{"SETRANGE short 0 x"}, cheapWriteCount)...)
+			waitUntil(t, "every cheap write is in flight", func() bool { return len(backend) == cheapWriteCount })
+			for range cheapWriteCount {
+				credits.RecordCost(1)
+				testutil.ReceiveValue(t, backend)(replyOK)
+				client.expectReplies("OK")
+			}
+
+			requests := encodeCommands(slices.Repeat([]string{"SETRANGE long 0 x"}, maxInFlightCount+1)...)
+			go func() { _, _ = client.socket.Write(requests) }() // After a failure, waitUntilBlocked times out.
+			server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) > 0 && len(backend) == p.inFlightCount })
+			knownissue.ExpectFailure(t, func() error {
+				if len(backend) > expectedCount {
+					return fmt.Errorf("%d writes are in flight, expected at most %d", len(backend), expectedCount)
+				}
+				return nil
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ package nodesim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,6 +17,9 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 // At the simulated cost of a write, the initial limits of admission hold seconds of work. That backlog ends by hotShowOnsetEnd.
@@ -87,36 +91,61 @@ func (l *showLoad) summarizeReplies() (rate, mean, p99 float64) {
 	return float64(len(floors)) / (hotShowDuration - hotShowOnsetEnd).Seconds(), mean, floors[len(floors)*99/100]
 }
 
-// Three sites have no spare voter. Of seven, the busiest becomes a learner in about one run of fifty.
+// hotShowCase has the hot load of each site, and the bounds after the onset. The latencies are those of the other shows.
+type hotShowCase struct {
+	connectionCount, rate                   int
+	maxMeanFloors, maxP99Floors, minGoodput float64
+}
+
+// checkHotShow returns the error replies other than -OVERLOADED, and the violated bounds of test.
+func checkHotShow(t *testing.T, seed uint64, booking *workload.Workload, test hotShowCase) (violations error) {
+	hot := &showLoad{name: "onsale", showCount: 1, connectionCount: test.connectionCount, rate: test.rate, start: time.Second} // No quiet show has its slot.
+	shared := &showLoad{name: "shared", showCount: 1000, connectionCount: 1, rate: 50}
+	pooled := &showLoad{name: "pooled", showCount: 1000, connectionCount: 50, rate: 50}
+	result := runScenario(t, Scenario{Seed: seed, Workload: booking, InjectFaults: func(ctx context.Context, c *Cluster) error {
+		c.applyAt(0, func(m *Machine) { m.SetExecutionCost(180 * time.Microsecond) })
+		var group errgroup.Group
+		for _, load := range []*showLoad{hot, shared, pooled} {
+			load.startConnections(ctx, c, &group)
+		}
+		violations = group.Wait()
+		return nil
+	}})
+	violations = errors.Join(violations, result.checkServiceFrom(hotShowOnsetEnd))
+	goodput, _, _ := hot.summarizeReplies()
+	for _, quiet := range []*showLoad{shared, pooled} {
+		rate, mean, p99 := quiet.summarizeReplies()
+		summary := fmt.Sprintf("%s: %d writes are refused, and the others take %.3f / %.3f floors", quiet.name, quiet.refusalCount, mean, p99)
+		t.Log(summary)
+		if goodput += rate; rate == 0 || quiet.refusalCount > 0 || mean > test.maxMeanFloors || p99 > test.maxP99Floors {
+			violations = errors.Join(violations, fmt.Errorf("%s; expected no refusal, and at most %v / %v", summary, test.maxMeanFloors, test.maxP99Floors))
+		}
+	}
+	summary := fmt.Sprintf("%.0f writes a second are answered, and %d hot ones are refused", goodput, hot.refusalCount)
+	t.Log(summary)
+	if goodput < test.minGoodput || hot.refusalCount == 0 {
+		violations = errors.Join(violations, fmt.Errorf("%s; expected at least %.0f, and some refusals", summary, test.minGoodput))
+	}
+	return violations
+}
+
+// Three sites have no spare voter, so the busiest replica cannot become a learner.
 func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
+	const saturatedGoodput = 4830 // without the slotPacer
+	test := hotShowCase{connectionCount: 500, rate: 5000, maxMeanFloors: 1.2, maxP99Floors: 1.5, minGoodput: 0.9 * saturatedGoodput}
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		hot := &showLoad{name: "onsale", showCount: 1, connectionCount: 500, rate: 5000, start: time.Second} // No quiet show has its slot.
-		shared := &showLoad{name: "shared", showCount: 1000, connectionCount: 1, rate: 50}
-		pooled := &showLoad{name: "pooled", showCount: 1000, connectionCount: 50, rate: 50}
 		booking := keepFirstSites(newBookingLoad(t, hotShowDuration), 3)
 		const floor = 124 * time.Millisecond // the mean of ring7
 		booking.Topology.RoundTrips = [][]time.Duration{{0, floor, floor}, {floor, 0, floor}, {floor, floor, 0}}
-		result := runScenario(t, Scenario{Seed: seed, Workload: booking, InjectFaults: func(ctx context.Context, c *Cluster) error {
-			c.applyAt(0, func(m *Machine) { m.SetExecutionCost(180 * time.Microsecond) })
-			var group errgroup.Group
-			for _, load := range []*showLoad{hot, shared, pooled} {
-				load.startConnections(ctx, c, &group)
-			}
-			return group.Wait()
-		}})
-		result.requireServiceFrom(hotShowOnsetEnd)
-		goodput, _, _ := hot.summarizeReplies()
-		for _, quiet := range []*showLoad{shared, pooled} {
-			rate, mean, p99 := quiet.summarizeReplies()
-			t.Logf("%s: %d writes are refused, and the others take %.3f / %.3f floors", quiet.name, quiet.refusalCount, mean, p99)
-			if goodput += rate; rate == 0 || quiet.refusalCount > 0 || mean > 1.2 || p99 > 1.5 {
-				t.Error("expected no refusal, and at most 1.2 / 1.5 floors")
-			}
-		}
-		const saturatedGoodput = 4830 // without the slotPacer
-		t.Logf("%.0f writes a second are answered, and %d hot ones are refused", goodput, hot.refusalCount)
-		if goodput < 0.9*saturatedGoodput || hot.refusalCount == 0 {
-			t.Errorf("expected 90%% of %d, and some refusals", saturatedGoodput)
-		}
+		testutil.RequireNoError(t, checkHotShow(t, seed, booking, test))
+	})
+}
+
+// Unrelated code changes alter which seeds fail, so no seed is pinned.
+func TestHotShowAtSevenSitesDoesNotDelayOtherShows(t *testing.T) {
+	const saturatedGoodput = 4950 // without the slotPacer
+	test := hotShowCase{connectionCount: 200, rate: 2000, maxMeanFloors: 1.22, maxP99Floors: 1.6, minGoodput: 0.85 * saturatedGoodput}
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		knownissue.ExpectIntermittentFailure(t, func() error { return checkHotShow(t, seed, newBookingLoad(t, hotShowDuration), test) })
 	})
 }

@@ -3,6 +3,8 @@
 package nodesim
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -87,11 +89,18 @@ func (r checkedResult) requireWritesWithin(limit, start time.Duration, exceptSit
 // requireServiceFrom checks that every command that was due from start on has succeeded, at every site.
 func (r checkedResult) requireServiceFrom(start time.Duration) {
 	r.t.Helper()
+	if err := r.checkServiceFrom(start); err != nil {
+		r.t.Error(err)
+	}
+}
+
+func (r checkedResult) checkServiceFrom(start time.Duration) (err error) {
 	for _, entry := range r.Timeline[start/time.Second:] {
 		if entry.FailureCount > 0 || entry.WriteCount == 0 {
-			r.t.Errorf("second %d has %d answered writes and %d failed commands, expected no failure from %v on", entry.Second, entry.WriteCount, entry.FailureCount, start)
+			err = errors.Join(err, fmt.Errorf("second %d has %d answered writes and %d failed commands, expected no failure from %v on", entry.Second, entry.WriteCount, entry.FailureCount, start))
 		}
 	}
+	return err
 }
 
 // requireTimelyRefunds checks the holds with a deadline from start on.

@@ -1,0 +1,23 @@
+package partition
+
+import "testing"
+
+func TestDelayedWritesDoNotExtendPacingOfAnIdleReplica(t *testing.T) {
+	const idleWindowCount = 5
+	var pacer slotPacer
+	finishWindow := func(isSaturated bool) {
+		end := pacer.windowStart + limiterWindow
+		pacer.hasDelayed = true
+		pacer.recordStep(end, end, false, 0)
+		pacer.adjustRate(isSaturated, func(uint32) float64 { return 0 })
+	}
+	if finishWindow(true); pacer.nextStartTimes == nil {
+		t.Fatal("no slot is paced after a saturated window")
+	}
+	for range idleWindowCount {
+		finishWindow(false)
+	}
+	if pacer.nextStartTimes != nil {
+		t.Errorf("slots are paced at %.0f units a second after %d idle windows, expected no pacing", pacer.slotRate, idleWindowCount)
+	}
+}
