@@ -53,6 +53,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Deadlines from a node whose clocks all stood still](design/frozen-clocks.md)
 - [Proposals far ahead of the clock](design/future-proposals.md)
 - [Separating the guides from the reference](design/guides-and-reference.md)
+- [Hot and cold rows](design/hot-and-cold-rows.md)
 - [Reads of hot keys](design/hot-reads.md)
 - [Other shows beside an overloaded one](design/hot-slot-isolation.md)
 - [Huge pages for the Go heap](design/huge-pages.md)
@@ -93,7 +94,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A refund is bound to one incarnation of its counter](design/refunds-are-bound-to-an-incarnation.md)
 - [`trust-disk` refuses a copy](design/refusing-copies.md)
 - [The structure of the replica](design/replica-structure.md)
-- [Replication without an object for each proposal](design/replication-allocations.md)
+- [The allocations of replication](design/replication-allocations.md)
 - [One deadline for each request](design/request-deadline.md)
 - [Restarted replicas](design/restarted-replicas.md)
 - [Refusing clients during a restore](design/restore-phase.md)
@@ -131,14 +132,17 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
 - [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
+- [Review of collections and blocking pops](reviews/collections.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
+- [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
+- [Review of local reads](reviews/local-reads.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
@@ -147,7 +151,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the storage and execution changes](reviews/review-of-storage-changes.md)
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
+- [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [Review of the status page and the health](reviews/status-page-and-health.md)
+- [Review of the compaction fix, change files and object reuse](reviews/storage-and-reuse.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
@@ -292,6 +298,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
+- [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
 - [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
