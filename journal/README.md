@@ -59,6 +59,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Huge pages for the Go heap](design/huge-pages.md)
 - [Idle connections at the limit](design/idle-connections.md)
 - [The cost of an idle node](design/idle-cost.md)
+- [Rows in place](design/in-place-rows.md)
 - [The cost of ordering a proposal](design/key-owners.md)
 - [Large payloads on slow links](design/large-payloads.md)
 - [The local cluster's supervisor](design/local-cluster.md)

@@ -24,7 +24,10 @@ func scanFlushedStore(t *testing.T, disk *disktest.Disk, cacheBytes int64) error
 
 // Corruption is quarantined without a check of the peers, so Pebble must never report a failed read as that.
 func TestTransientReadErrorAtEveryStepIsUnreadableAndLosesNothing(t *testing.T) {
-	original := buildFlushedStore(t)
+	checkTransientReadErrorAtEveryStep(t, buildFlushedStore(t))
+}
+
+func checkTransientReadErrorAtEveryStep(t *testing.T, original *disktest.Disk) {
 	for _, cacheBytes := range []int64{1, defaultCacheBytes} {
 		for failingStep, isInjected := int64(1), true; isInjected; failingStep++ {
 			disk := original.Clone(100)
