@@ -29,7 +29,7 @@ var fingerprintMutations = []mutation{
 	{"store: a merge of a snapshot's changes keeps the oldest", "storage/store/loader_merge.go",
 		"first.key) <= 0", "first.key) < 0",
 		"storage/store.TestChangesOfLongTransferLeaveFewSublevels"},
-	{"store: a read of a long row ignores the hot rows", "storage/store/lookup.go",
-		" view.findRow(rowKey)", " view.findRow(headerKey)",
+	{"store: a read of a long row ignores the runs", "storage/store/lookup.go",
+		"findInRuns(g.getRuns(nil), rowKey)", "findInRuns(nil, rowKey)",
 		"storage/store.TestReadOfLongRowPrefersTheRuns"},
 }

@@ -21,7 +21,7 @@ var largeValueMutations = []mutation{
 		" || !x.program.isTimeBounded", "",
 		"storage/statemachine.TestRewriteLimitAppliesExceptInLogOfRelease"},
 	{"large value: older runs hide a streamed batch", "storage/store/streamed.go",
-		"s.stopOnError(g.flushRuns(moveAllRows))", "g.ingestMutex.Lock(); defer g.ingestMutex.Unlock()",
+		"s.stopOnError(g.ingestRuns())", "g.ingestMutex.Lock(); defer g.ingestMutex.Unlock()",
 		"storage/store.TestStreamedBatchOverridesPendingRun"},
 	{"large value: a snapshot holds only the head of a record", "storage/statemachine/journal.go",
 		"new(*j.log.getChange(entry.number)))", "new(*j.log.getChange(entry.number)))\nb.changes[len(b.changes)-1].largeValue = nil",

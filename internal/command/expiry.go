@@ -121,11 +121,6 @@ type RowReader interface {
 	rowformat.RowScanner
 }
 
-// RowPrefetcher is a RowReader that can load rows into the processor's cache together.
-type RowPrefetcher interface {
-	PrefetchRows(storageKeys [][]byte)
-}
-
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
 // their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
@@ -180,11 +175,7 @@ func readRecord(rows RowReader, recordKey []byte) (stored rowformat.Record) {
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
-	if prefetcher, ok := rows.(RowPrefetcher); ok {
-		prefetcher.PrefetchRows(recordKeys)
-	}
-	const typicalRefundCount = 2
-	keys, counters := make([][]byte, 0, (1+typicalRefundCount)*len(recordKeys)), make([][]byte, 0, typicalRefundCount*len(recordKeys))
+	var keys, counters [][]byte
 	for _, recordKey := range recordKeys {
 		keys = append(keys, rowformat.GetClientKey(recordKey))
 		for _, refund := range readRecord(rows, recordKey).Refunds {
@@ -210,19 +201,5 @@ func isSweepPaused(rows RowReader, slot uint16) bool {
 }
 
 func omitPausedSlots(rows RowReader, recordKeys [][]byte) [][]byte {
-	isPaused := cacheBySlot(rows, isSweepPaused)
-	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isPaused(rowformat.DecodeSlot(recordKey)) })
-}
-
-// cacheBySlot returns a function that calls evaluate once for each slot.
-func cacheBySlot(rows RowReader, evaluate func(rows RowReader, slot uint16) bool) func(slot uint16) bool {
-	results := map[uint16]bool{}
-	return func(slot uint16) bool {
-		result, isCached := results[slot]
-		if !isCached {
-			result = evaluate(rows, slot)
-			results[slot] = result
-		}
-		return result
-	}
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isSweepPaused(rows, rowformat.DecodeSlot(recordKey)) })
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
@@ -99,7 +98,7 @@ func TestCoordinatorWithBlockedSweepIsReplaced(t *testing.T) {
 	testutil.SkipIfShort(t)
 	disk := disktest.New(1)
 	replicas := startReplicas(t, disk, disktest.New(2), disktest.New(3))
-	// Once an idle flush has moved the expiry index to Pebble, the sweep reads it from a table. That read never returns.
+	// Once the expiry index is flushed, the sweep reads it from a table. That read never returns.
 	var isBlocked atomic.Bool
 	disk.FailReads(func(operation errorfs.Op) bool {
 		if strings.HasSuffix(operation.Path, ".sst") && bytes.Contains(debug.Stack(), []byte("runSweeper")) {
@@ -110,11 +109,7 @@ func TestCoordinatorWithBlockedSweepIsReplaced(t *testing.T) {
 	})
 	waitForReply(t, replicas[1], "+OK", "SET", "{s}hold", "1", "EX", "3600")
 	waitForReply(t, replicas[1], "+OK", "ONEXPIRE", "{s}hold", "{s}stock", "1")
-	testutil.WaitUntil(t, "the first coordinator's sweep is blocked", func() bool {
-		flushStore := func() error { replicas[0].options.Machine.Flush(func(order.Position) {}); return nil }
-		testutil.RequireNoError(t, replicas[0].callOnLoop(t.Context(), flushStore))
-		return isBlocked.Load()
-	})
+	testutil.WaitUntil(t, "the first coordinator's sweep is blocked", isBlocked.Load)
 	waitForReply(t, replicas[1], ":1", "PEXPIRE", "{s}hold", "100")
 	waitForReply(t, replicas[1], "$1\r\n1", "GET", "{s}stock")
 	if latest := replicas[1].GetStatus().Configuration; !latest.Scheme.Live.Has(0) {

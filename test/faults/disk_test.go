@@ -21,7 +21,6 @@ import (
 const (
 	logSegments = "wal/*.segment"
 	storeTables = "partition-0/generation-*/*.sst"
-	changeFiles = "partition-0/generation-*/changes-*"
 )
 
 func (c *testCluster) waitForFiles(site, pattern string) (paths []string) {
@@ -36,14 +35,13 @@ func (c *testCluster) waitForFiles(site, pattern string) (paths []string) {
 }
 
 // waitForStoreFlush waits until each of sites has completed a flush, which rewrites its state file.
-// A file exists earlier, but is not part of the store until then.
+// A table exists earlier, but is not part of the store until then.
 func (c *testCluster) waitForStoreFlush(sites ...string) {
 	c.t.Helper()
 	readState := func(site string) string {
 		content, err := os.ReadFile(filepath.Join(c.getNode(site).DataDirectory, "partition-0", "STATE"))
 		testutil.RequireNoError(c.t, err)
-		const envelopeSize = 5 // The checksum and the version change before the first change file gets its name.
-		return string(content[envelopeSize:])
+		return string(content)
 	}
 	initialStates := map[string]string{}
 	for _, site := range sites {
@@ -115,26 +113,23 @@ func TestFault06TwoWipedSitesLoseNothing(t *testing.T) {
 func TestFault04DamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 	t.Parallel()
 	type fileDamage struct{ site, pattern, quarantined string }
-	logAndStore := []fileDamage{{"tokyo", logSegments, "wal.damaged"}, {"mumbai", changeFiles, "partition-0.damaged"}}
-	both := append([]fileDamage{{"mumbai", logSegments, "wal.damaged"}, {"tokyo", changeFiles, "partition-0.damaged"}}, logAndStore...)
-	tables := []fileDamage{{"tokyo", storeTables, "partition-0.damaged"}, {"mumbai", storeTables, "partition-0.damaged"}}
+	logAndStore := []fileDamage{{"tokyo", logSegments, "wal.damaged"}, {"mumbai", storeTables, "partition-0.damaged"}}
+	both := append([]fileDamage{{"mumbai", logSegments, "wal.damaged"}, {"tokyo", storeTables, "partition-0.damaged"}}, logAndStore...)
 	for _, test := range []struct {
 		name   string
 		files  []fileDamage
 		damage func([]byte) []byte
-		fault  string
 	}{
-		{"BitFlipInOneEach", logAndStore, flipBit, "kill"},
-		{"BitFlipInBoth", both, flipBit, "kill"},
-		{"TruncationOfOneEach", logAndStore, truncateContent, "kill"},
-		{"BitFlipInTables", tables, flipBit, "stop"}, // A stop moves the hot rows to tables.
+		{"BitFlipInOneEach", logAndStore, flipBit},
+		{"BitFlipInBoth", both, flipBit},
+		{"TruncationOfOneEach", logAndStore, truncateContent},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := startCluster(t, 5, localcluster.Options{})
 			c.runUnderLoad(9*time.Second, func() {
 				c.waitForCommits(c.sites...)
 				c.waitForStoreFlush("tokyo", "mumbai")
-				c.ApplyFault(test.fault, "tokyo", "mumbai")
+				c.ApplyFault("kill", "tokyo", "mumbai")
 				for _, file := range test.files {
 					c.damageFiles(file.site, file.pattern, test.damage)
 				}

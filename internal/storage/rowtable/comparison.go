@@ -26,7 +26,6 @@ func (s *slotSet) removeSlot(slotIndex int) {
 }
 
 // MatchesRow reports whether Get would return value and exists, or would not know key. It does not delay the row's eviction.
-// A dirty row always matches, since the store has no other copy of it.
 func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
 	hash := t.hashKey(key)
 	t.mutex.Lock()
@@ -35,7 +34,7 @@ func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
 	if r == nil {
 		return !exists || !t.isKnownAbsentLocked(hash)
 	}
-	if !r.getState().isDirty() && (!exists || !bytes.Equal(r.getValue(), value)) {
+	if !exists || !bytes.Equal(r.getValue(), value) {
 		return false
 	}
 	if p.matched == nil {
@@ -52,7 +51,7 @@ func (t *Table) ResetMatches() {
 	}
 }
 
-// ListUnmatchedKeys yields the keys of the clean rows that have not passed MatchesRow since ResetMatches. It starts at a random
+// ListUnmatchedKeys yields the keys of the rows that have not passed MatchesRow since ResetMatches. It starts at a random
 // page, so that repeated calls that end early cover all of them.
 func (t *Table) ListUnmatchedKeys() iter.Seq[[]byte] {
 	return func(yield func(key []byte) bool) {
@@ -61,7 +60,7 @@ func (t *Table) ListUnmatchedKeys() iter.Seq[[]byte] {
 			var keys [][]byte
 			cursor = t.visitPage(cursor, func(p *page) {
 				for slotIndex := range pageSlotCount {
-					if s := p.getSlot(slotIndex); s != emptySlot && !p.matched.hasSlot(slotIndex) && !t.getRow(s.getAddress()).getState().isDirty() {
+					if s := p.getSlot(slotIndex); s != emptySlot && !p.matched.hasSlot(slotIndex) {
 						keys = append(keys, bytes.Clone(t.getRow(s.getAddress()).getKey()))
 					}
 				}

@@ -8,7 +8,7 @@ const (
 	liveToDeadRatioBeforeEviction = 16
 )
 
-// retention selects the live rows of a segment that are moved, besides the dirty ones. The others are evicted.
+// retention selects the live rows of a segment that are moved. The others are evicted.
 type retention uint8
 
 const (
@@ -23,7 +23,7 @@ func (t *Table) reclaimSegments() {
 	lastSequence := t.arena.openedCount
 	for {
 		// The index and the fingerprints never shrink, so the segments keep half of a lowered limit.
-		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/2 && t.arena.liveBytes > t.dirty.byteCount, int64(liveToDeadRatio)
+		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/2, int64(liveToDeadRatio)
 		if isAtLimit && t.arena.hasEvictedSegment {
 			ratio = liveToDeadRatioAtLimit
 		} else if isAtLimit {
@@ -96,8 +96,8 @@ func (t *Table) drainRow(hash keyHash, source address, policy retention) {
 	p := t.index.getPage(tag)
 	slotIndex := p.findAddress(tag, source)
 	s := p.getSlot(slotIndex)
-	if r := t.getRow(source); r.getState().isDirty() || policy == retainAll || policy == retainUsed && s.wasUsed() {
-		if target, isStored := t.appendRow(r.getKey(), r.getValue(), r.getState()); isStored {
+	if r := t.getRow(source); policy == retainAll || policy == retainUsed && s.wasUsed() {
+		if target, isStored := t.appendRow(r.getKey(), r.getValue()); isStored {
 			moved := newSlot(tag, target)
 			if policy == retainAll {
 				moved |= s & usedBit

@@ -10,8 +10,6 @@ const (
 	rowHeaderSize = 8
 	// deadBit, in the key size of a row's header, marks a row that was replaced or removed.
 	deadBit = 1 << 31
-	// The bits above valueSizeBits in the value size are the rowState.
-	valueSizeBits = 21
 
 	// A segment takes 1/segmentsPerLimit of the table's limit, within these bounds.
 	segmentsPerLimit = 32
@@ -35,23 +33,11 @@ func computeRowSize(keySize, valueSize int) int {
 }
 
 func (r row) getKeySize() int   { return int(binary.LittleEndian.Uint32(r) &^ deadBit) }
-func (r row) getValueSize() int { return int(binary.LittleEndian.Uint32(r[4:]) % (1 << valueSizeBits)) }
+func (r row) getValueSize() int { return int(binary.LittleEndian.Uint32(r[4:])) }
 func (r row) getSize() int      { return computeRowSize(r.getKeySize(), r.getValueSize()) }
 func (r row) isDead() bool      { return binary.LittleEndian.Uint32(r)&deadBit != 0 }
 func (r row) getKey() []byte    { return r[rowHeaderSize:][:r.getKeySize()] }
 func (r row) getValue() []byte  { return r[rowHeaderSize+r.getKeySize():][:r.getValueSize()] }
-
-// getState returns zero if r is nil.
-func (r row) getState() rowState {
-	if r == nil {
-		return 0
-	}
-	return rowState(binary.LittleEndian.Uint32(r[4:]) >> valueSizeBits)
-}
-
-func (r row) setState(state rowState) {
-	binary.LittleEndian.PutUint32(r[4:], uint32(state)<<valueSizeBits|uint32(r.getValueSize()))
-}
 
 // segment is a mapping to which rows are appended. Get reads only memory.
 type segment struct {
@@ -86,27 +72,23 @@ func (t *Table) getRow(a address) row {
 	return t.segments[a/addressesPerSegment].memory[a%addressesPerSegment*rowAlignment:]
 }
 
-// appendRow writes a row that no slot names yet. A dirty one is always stored.
-func (t *Table) appendRow(key, value []byte, state rowState) (a address, isStored bool) {
+// appendRow writes a row that no slot names yet.
+func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
 	size, s := computeRowSize(len(key), len(value)), t.arena.active
 	if s == nil || s.writtenBytes+size > len(s.memory) {
-		if size > t.getSegmentSize() && !state.isDirty() || !t.openSegment(max(size, t.getSegmentSize())) {
-			if state.isDirty() {
-				panic("rowtable: no segment number is free for a dirty row")
-			}
+		if size > t.getSegmentSize() || !t.openSegment() {
 			return 0, false
 		}
 		s = t.arena.active
 	}
 	r := s.memory[s.writtenBytes:]
 	binary.LittleEndian.PutUint32(r, uint32(len(key)))
-	binary.LittleEndian.PutUint32(r[4:], uint32(state)<<valueSizeBits|uint32(len(value)))
+	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
 	copy(r[rowHeaderSize:], key)
 	copy(r[rowHeaderSize+len(key):], value)
 	a = s.getAddress(s.writtenBytes)
 	s.writtenBytes += size
 	t.arena.liveBytes += int64(size)
-	t.dirty.countRow(r, 1)
 	return a, true
 }
 
@@ -117,12 +99,11 @@ func (t *Table) markDead(a address) {
 	binary.LittleEndian.PutUint32(r, uint32(r.getKeySize())|deadBit)
 	t.segments[a/addressesPerSegment].deadBytes += size
 	t.arena.liveBytes -= int64(size)
-	t.dirty.countRow(r, -1)
 	t.arena.deadBytes += int64(size)
 }
 
 // openSegment replaces the active segment. It reports false if no segment number is free.
-func (t *Table) openSegment(size int) bool {
+func (t *Table) openSegment() bool {
 	segments := t.segments
 	if segments == nil {
 		segments = []*segment{nil}
@@ -135,7 +116,7 @@ func (t *Table) openSegment(size int) bool {
 		return false
 	}
 	t.arena.openedCount++
-	t.arena.active = &segment{mapping: t.acquireMapping(size), number: number, sequence: t.arena.openedCount}
+	t.arena.active = &segment{mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	segments[number] = t.arena.active
@@ -143,7 +124,8 @@ func (t *Table) openSegment(size int) bool {
 	return true
 }
 
-func (t *Table) acquireMapping(size int) mapping {
+func (t *Table) acquireMapping() mapping {
+	size := t.getSegmentSize()
 	if spare := t.arena.spare; spare != nil && len(spare.memory) == size {
 		t.arena.spare = nil
 		return spare.mapping

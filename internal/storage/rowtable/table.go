@@ -22,18 +22,9 @@ type Write struct {
 	IsDeleted bool
 	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
 	IsOverwrite bool
-	// IsUnstored may be set if the store's sorted rows lack Key. A complete table does not need it.
-	IsUnstored           bool
-	isInsertion, isDirty bool
 }
 
-// IsDirty reports whether the last application of w needs no write to the sorted rows; see Table.ApplyDirty.
-func (w *Write) IsDirty() bool { return w.isDirty }
-
-// IsInsertion reports whether the last Table.Apply of w knew that the store's sorted rows lacked Key.
-func (w *Write) IsInsertion() bool { return w.isInsertion }
-
-// Table has one writer at a time. Get, GetDirty, ResolveRows, IsComplete, HasEvicted, GetLiveSize and the methods in comparison.go may
+// Table has one writer at a time. Get, ResolveRows, IsComplete, HasEvicted, GetLiveSize and the methods in comparison.go may
 // run concurrently with it; every other method is the writer's.
 //
 // The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
@@ -52,9 +43,8 @@ type Table struct {
 	limitBytes, fingerprintLimitBytes int64
 	hasDroppedKeys                    bool
 	hasEvicted                        atomic.Bool
-	liveSize, dirtySize               atomic.Int64
+	liveSize                          atomic.Int64
 	arena                             arena
-	dirty                             dirtyRows
 }
 
 // maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
@@ -81,9 +71,6 @@ func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists,
 	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
 		return nil, false, t.isKnownAbsentLocked(hash)
-	}
-	if r.getState().isTombstone() {
-		return nil, false, true
 	}
 	if s := p.getSlot(slotIndex); !s.wasUsed() {
 		p.setSlot(slotIndex, s|usedBit)
@@ -146,11 +133,7 @@ func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize()
 // GetLiveSize returns the bytes of the live rows, the index and the fingerprints, as of the last change.
 func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
 
-// GetDirtySize returns the part of GetLiveSize that is dirty rows. Any goroutine may call it.
-func (t *Table) GetDirtySize() int64 { return t.dirtySize.Load() }
-
 func (t *Table) publishStatistics() {
-	t.dirtySize.Store(t.dirty.byteCount)
 	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.byteCount)
 	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
 }
@@ -169,23 +152,20 @@ func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
 // segment is evicted at once. isStored reports whether the store had a key before these writes. It is
 // called only for a key that matches the fingerprint of an evicted one.
 func (t *Table) Apply(writes []Write, isStored func(key string) bool) {
-	t.visitWrites(writes, func(hash keyHash, write *Write) {
-		write.isDirty = false
-		t.applyWrite(hash, write, isStored)
-	})
+	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, isStored) })
 }
 
-// CacheRows adds rows of the store, which must not be dirty, and may evict others.
+// CacheRows adds current rows of the store, and may evict others.
 func (t *Table) CacheRows(rows []Write) { t.Apply(rows, isAlwaysStored) }
 
 func isAlwaysStored(string) bool { return true }
 
-// LoadRows adds the store's sorted rows, unless they are dirty, before MarkComplete. Once the table is full, it adds only their fingerprints.
+// LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
 func (t *Table) LoadRows(rows []Write) {
 	t.visitWrites(rows, func(hash keyHash, write *Write) {
-		if _, _, r := t.findRow(hash, write.getKey()); !t.arena.hasEvictedSegment && !r.getState().isDirty() {
+		if !t.arena.hasEvictedSegment {
 			t.applyWrite(hash, write, isAlwaysStored)
-		} else if r == nil {
+		} else if _, _, r := t.findRow(hash, write.getKey()); r == nil {
 			t.addFingerprint(hash)
 		}
 	})
@@ -215,10 +195,9 @@ func (w *Write) getKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), 
 
 func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string) bool) {
 	p, slotIndex, previous := t.findRow(hash, write.getKey())
-	state := t.prepareState(hash, previous, write)
-	isResident := (!write.IsDeleted || state.isTombstone()) && t.setRow(hash.getTag(), p, slotIndex, previous, write, state)
+	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
 	isEvicted := !write.IsDeleted && !isResident
-	hadFingerprint := previous == nil && !write.isInsertion && t.evicted.containsHash(hash)
+	hadFingerprint := previous == nil && t.evicted.containsHash(hash)
 	if isEvicted {
 		t.addFingerprint(hash)
 	}
@@ -231,12 +210,14 @@ func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string)
 }
 
 // setRow stores write in a slot that findRow returned, and reports false if no segment can hold it.
-func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write, state rowState) bool {
+func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write) bool {
 	if previous != nil && previous.getValueSize() == len(write.Value) && len(write.Value) <= maxOverwrittenValueSize {
-		t.overwriteRow(previous, write.Value, state)
+		t.mutex.Lock()
+		copy(previous.getValue(), write.Value)
+		t.mutex.Unlock()
 		return true
 	}
-	address, isAppended := t.appendRow(write.getKey(), write.Value, state)
+	address, isAppended := t.appendRow(write.getKey(), write.Value)
 	if !isAppended {
 		return false
 	}
@@ -263,7 +244,6 @@ func (t *Table) removeRow(p *page, slotIndex int) {
 // Clear makes the table empty and incomplete. It must be the last call, or the memory leaks.
 // It is unmapped in the background, which takes time proportional to its size.
 func (t *Table) Clear() {
-	t.detachViews()
 	t.dropKeys()
 	mappings, empty := t.index.slabs, newIndex()
 	for _, s := range append(slices.Clip(t.segments), t.arena.spare) {
@@ -272,7 +252,7 @@ func (t *Table) Clear() {
 		}
 	}
 	t.mutex.Lock()
-	t.index, t.segments, t.dirty = empty, nil, dirtyRows{}
+	t.index, t.segments = empty, nil
 	t.mutex.Unlock()
 	t.arena, t.hasDroppedKeys = arena{}, false
 	t.hasEvicted.Store(false)

@@ -14,13 +14,6 @@ func TestScanPageEndsAmongManyDeletedKeys(t *testing.T) {
 	for index := range keyCount {
 		d.executeOperation(compileLine(t, fmt.Sprintf("SET seat%d 1", index)))
 	}
-	flushToPebble := func() {
-		for range 2 { // The store is idle in the second flush.
-			d.Checkpoint(d.position, nil)
-			flushAndWait(d.Machine)
-		}
-	}
-	flushToPebble()
 	for index := remainingCount; index < keyCount; index++ {
 		d.executeOperation(compileLine(t, fmt.Sprintf("DEL seat%d", index)))
 	}
@@ -34,6 +27,6 @@ func TestScanPageEndsAmongManyDeletedKeys(t *testing.T) {
 		if pageCount < 5 || foundCount != remainingCount {
 			t.Fatalf("with the tombstones in %s, SCAN returned %d keys in %d pages, expected %d in at least 5", location, foundCount, pageCount, remainingCount)
 		}
-		flushToPebble()
+		flushAndWait(d.Machine)
 	}
 }

@@ -108,19 +108,8 @@ func (c *Cache) getRunLimit(longestValueBytes int) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	blockBytes := int64(maxDeferredSublevels * min(longestValueBytes, rowformat.MaxValueBytes))
-	return min(max(c.getHeapShareLocked(max(c.tableBytes, blockBytes)), minRunBytes), maxRunBytes)
-}
-
-// getHotLimit returns the bytes of the hot rows of one store, which are in the Go heap.
-func (c *Cache) getHotLimit() int64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return min(max(c.getHeapShareLocked(c.tableBytes), minRunBytes)/4, maxRunBytes)
-}
-
-// getHeapShareLocked returns one store's part of byteCount, or of an eighth of the heap limit if that is less.
-func (c *Cache) getHeapShareLocked(byteCount int64) int64 {
-	return min(byteCount, int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
+	share := min(max(c.tableBytes, blockBytes), int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
+	return min(max(share, minRunBytes), maxRunBytes)
 }
 
 func (c *Cache) removeStore(s *pebbleStore) {

@@ -23,7 +23,7 @@ func countSublevels(s Store) int {
 func flushVersions(s Store, count byte) {
 	for version := range count {
 		applyVersion(s, version, 40)
-		flushToPebble(s)
+		s.Flush()
 	}
 }
 
@@ -138,7 +138,7 @@ func openStoreOfLongValues(t *testing.T) (Store, []Write) {
 func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
 	s, deletions := openStoreOfLongValues(t)
 	s.Apply(deletions[1:], nil)
-	flushToPebble(s)
+	s.Flush()
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
 	testutil.WaitUntil(t, "the tables hold one value", func() bool {
@@ -168,7 +168,7 @@ func buildOverwrites(value []byte) (writes []Write) {
 func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
 	s, _ := openStoreOfLongValues(t)
 	s.Apply(buildOverwrites([]byte("short")), nil)
-	flushToPebble(s)
+	s.Flush()
 	waitForReclamation(t, s)
 	if keys := listKeys(s, nil, nil); len(keys) != longValueCount {
 		t.Errorf("the store has %d keys, expected %d", len(keys), longValueCount)
@@ -181,7 +181,7 @@ func TestLongValuesDeletedAmongShortRowsReleaseTheirDiskSpace(t *testing.T) {
 		writes = append(writes, Write{Key: formatKey(index) + ":short"})
 	}
 	s.Apply(writes, nil)
-	flushToPebble(s)
+	s.Flush()
 	waitForReclamation(t, s)
 }
 
@@ -223,7 +223,7 @@ func TestOverwritesOfTheSameLengthAreNoGarbageDebt(t *testing.T) {
 // requireNoGarbageDebt flushes deletions, and fails if they make a compaction due.
 func requireNoGarbageDebt(t *testing.T, s Store, deletions []Write) {
 	s.Apply(deletions, nil)
-	flushToPebble(s)
+	s.Flush()
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
 	var tables []pebble.SSTableInfo

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowtable"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -32,7 +33,6 @@ func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
 		writes[index] = Write{Key: formatKey(rowCount + index), Value: []byte("stored")}
 	}
 	s.Apply(writes, nil)
-	flushToPebble(s)
 	expectMismatches := func(expected ...string) {
 		t.Helper()
 		snapshot := s.NewSnapshot()
@@ -42,8 +42,11 @@ func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
 		}
 	}
 	expectMismatches()
-	g := s.(*pebbleStore).current
-	g.appendRun(newRun([]Write{{Key: key, IsDeleted: true}}, encodeHeaderValue(g.batchCount.Add(1), nil)), []int{0}) // bypasses the row table
+	table, substitute := s.(*pebbleStore).table, rowtable.New(1<<20)
+	defer substitute.Clear()
+	s.(*pebbleStore).table = substitute
+	s.Apply([]Write{{Key: key, IsDeleted: true}}, nil)
+	s.(*pebbleStore).table = table
 	if _, exists := s.Get(key); !exists {
 		t.Fatalf("Get does not return the row %q of the row table", key)
 	}
@@ -53,12 +56,10 @@ func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
 func TestComparisonReadsOnlyUnscannedRowsAgain(t *testing.T) {
 	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
 	applyVersion(s, 1, 40)
-	flushToPebble(s)
 	snapshot := s.NewSnapshot()
 	defer snapshot.Close()
 	listMismatchedKeys(snapshot)
 	s.Apply([]Write{{Key: formatKey(rowCount), Value: []byte("later")}}, nil)
-	flushToPebble(s)
 	readCount := 0
 	if key := snapshot.FindUnstoredKey(func() bool { readCount++; return true }); key != nil || readCount != 1 {
 		t.Errorf("the key %q is reported after %d reads, expected none after 1", key, readCount)
@@ -68,25 +69,12 @@ func TestComparisonReadsOnlyUnscannedRowsAgain(t *testing.T) {
 func TestSnapshotFindsRowsThatDifferInTheRowTable(t *testing.T) {
 	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
 	applyVersion(s, 1, 40)
-	flushToPebble(s)
 	snapshot := s.NewSnapshot()
 	defer snapshot.Close()
 	s.Apply([]Write{{Key: formatKey(1), Value: []byte("later")}, {Key: formatKey(2), IsDeleted: true}}, nil)
 	s.(*pebbleStore).table.Apply([]Write{{Key: formatKey(3), Value: []byte("corrupted")}, {Key: formatKey(4), IsDeleted: true}}, nil)
 	if keys, expected := listMismatchedKeys(snapshot), []string{formatKey(3), formatKey(4)}; !slices.Equal(keys, expected) {
 		t.Errorf("the rows %q are reported, expected %q", keys, expected)
-	}
-}
-
-// A dirty row has no second copy, so its corruption must change the rows that a digest hashes.
-func TestSnapshotHasTheDirtyRowsOfTheRowTable(t *testing.T) {
-	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
-	s.Apply([]Write{{Key: "k1", Value: []byte("stored")}, {Key: "k2"}}, nil)
-	s.(*pebbleStore).table.ApplyDirty([]Write{{Key: "k1", Value: []byte("corrupted")}, {Key: "k2", IsDeleted: true}}, nil, nil)
-	snapshot := s.NewSnapshot()
-	defer snapshot.Close()
-	if rows := listRows(snapshot, "", "z"); !slices.Equal(rows, []string{"k1=corrupted"}) {
-		t.Errorf("the snapshot has %q, expected only the corrupted row", rows)
 	}
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -16,11 +15,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	// changeFilesVersion is the version of the state file from the first change file on. Earlier releases refuse it.
-	changeFilesVersion = 2
-	stateFileName      = "STATE"
-	generationPrefix   = "generation-"
+	formatVersion    = 1
+	stateFileName    = "STATE"
+	generationPrefix = "generation-"
 )
 
 var errClosed = errors.New("store is closed")
@@ -45,13 +42,12 @@ type pebbleStore struct {
 	directory  string
 	options    Options
 	failure    failure
-	background sync.WaitGroup // flushes, and deletions of replaced generations
+	background sync.WaitGroup // ingestions, and deletions of replaced generations
 	residentRows
 
 	// stateMutex serializes writes of the state file. It is locked before mutex.
-	stateMutex   sync.Mutex
-	state        directoryState
-	stateVersion uint8
+	stateMutex sync.Mutex
+	state      directoryState
 	// flushMutex lets Close wait for a Flush in progress. It is locked before stateMutex.
 	flushMutex sync.Mutex
 
@@ -79,16 +75,14 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	}
 	s := &pebbleStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
 	s.table, s.fills = rowtable.New(0), make(chan tableFill, maxQueuedFills)
-	s.updateTableLimit()
 	header, err := s.openCurrentGeneration()
 	if err != nil {
-		s.table.Clear()
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), lock.Close()))
 	}
 	options.Cache.addStore(s)
 	s.updateTableLimit()
 	if err := s.waitForWarmUp(); err != nil {
-		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.closeWithoutFlush()))
+		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.Close()))
 	}
 	return s, header, nil
 }
@@ -106,32 +100,21 @@ func (s *pebbleStore) openCurrentGeneration() (header []byte, err error) {
 	}
 	isNew := s.state.generation == 0
 	s.lastGeneration = max(s.state.generation, 1)
-	var headerValue []byte
+	var batchCount uint64
 	if !isNew {
-		if headerValue, err = s.verifyGeneration(); err != nil {
+		if batchCount, header, err = s.verifyGeneration(); err != nil {
 			return nil, err
 		}
-	}
-	recovered := &generation{store: s, number: s.lastGeneration, hot: newHotRows()}
-	if headerValue, err = recovered.recoverHotRows(headerValue); err != nil {
-		return nil, err
-	}
-	batchCount, header := decodeHeaderValue(bytes.Clone(headerValue))
-	if batchCount < s.state.flushedBatchCount {
-		return nil, fmt.Errorf("%w: %s holds %d batches, but %d were flushed", ErrDamaged, recovered.getPath(""), batchCount, s.state.flushedBatchCount)
 	}
 	if s.current, err = s.openGeneration(s.lastGeneration); err != nil {
 		return nil, err
 	}
 	s.generationCount = 1
 	s.current.batchCount.Store(batchCount)
-	s.current.hot, s.current.changeFiles = recovered.hot, recovered.changeFiles
-	err = s.current.removeObsoleteChangeFiles()
-	if opened := (directoryState{s.lastGeneration, batchCount}); err == nil && opened != s.state {
-		err = s.writeState(opened)
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.current.database.Close())
+	if opened := (directoryState{s.lastGeneration, batchCount}); opened != s.state {
+		if err := s.writeState(opened); err != nil {
+			return nil, errors.Join(err, s.current.database.Close())
+		}
 	}
 	return header, nil
 }
@@ -143,14 +126,7 @@ func (s *pebbleStore) loadState() error {
 	if err := s.checkDamageFile(); err != nil {
 		return err
 	}
-	readState := func(version uint8) (exists bool, err error) {
-		s.stateVersion = version
-		return diskfile.Read(fileSystem, s.getPath(stateFileName), version, s.state.serializeFields)
-	}
-	exists, err := readState(formatVersion)
-	if errors.Is(err, ErrVersion) {
-		exists, err = readState(changeFilesVersion)
-	}
+	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formatVersion, s.state.serializeFields)
 	if err != nil {
 		return err
 	}
@@ -176,22 +152,11 @@ func (s *pebbleStore) loadState() error {
 }
 
 func (s *pebbleStore) writeState(state directoryState) error {
-	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), s.stateVersion, state.serializeFields)
+	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formatVersion, state.serializeFields)
 	if err == nil {
 		s.state = state
 	}
 	return err
-}
-
-// raiseStateVersion precedes a change file, which an earlier release would ignore.
-func (s *pebbleStore) raiseStateVersion() error {
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	if s.stateVersion == changeFilesVersion {
-		return nil
-	}
-	s.stateVersion = changeFilesVersion
-	return s.writeState(s.state)
 }
 
 // acquireCurrent returns the current generation, which the caller must release, or nil after Close.
@@ -204,10 +169,7 @@ func (s *pebbleStore) acquireCurrent() *generation {
 	return s.current
 }
 
-// isCurrent reports whether the row table has the rows of g. It needs writeMutex.
-func (g *generation) isCurrent() bool { return g.store.current == g }
-
-// replaceCurrent needs writeMutex. It returns the previous generation, whose reference passes to the caller.
+// replaceCurrent returns the previous generation, whose reference passes to the caller.
 func (s *pebbleStore) replaceCurrent(next *generation) *generation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -241,7 +203,7 @@ func (s *pebbleStore) Flush() bool {
 	if isDurable {
 		return true
 	}
-	s.stopOnError(g.flushRuns(moveColdRows))
+	s.stopOnError(g.ingestRuns())
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.state.generation == g.number {
@@ -250,22 +212,7 @@ func (s *pebbleStore) Flush() bool {
 	return true
 }
 
-// flushToPebble is Flush, but leaves no hot row.
-func (s *pebbleStore) flushToPebble() {
-	if g := s.acquireCurrent(); g != nil {
-		s.stopOnError(g.flushRuns(moveAllRows))
-		g.releaseReference()
-	}
-	s.Flush()
-}
-
-// Close leaves no change file for the next Open to replay.
-func (s *pebbleStore) Close() error { return s.closeAfterFlush(s.flushToPebble) }
-
-// closeWithoutFlush ends a failed Open, which must not ingest rows into a damaged database.
-func (s *pebbleStore) closeWithoutFlush() error { return s.closeAfterFlush(func() {}) }
-
-func (s *pebbleStore) closeAfterFlush(flushRows func()) error {
+func (s *pebbleStore) Close() error {
 	if err := s.failure.getError(); err != nil {
 		return err
 	}
@@ -274,16 +221,13 @@ func (s *pebbleStore) closeAfterFlush(flushRows func()) error {
 		defer close(closed)
 		s.options.Cache.removeStore(s)
 		s.writeMutex.Lock()
-		s.clearCount.Add(1) // ends a warm-up
+		s.clearTableLocked()
 		s.writeMutex.Unlock()
 		s.background.Wait()
-		flushRows()
+		s.Flush() // closing drops the runs
 		s.flushMutex.Lock()
 		defer s.flushMutex.Unlock()
-		s.writeMutex.Lock()
-		previous := s.replaceCurrent(nil)
-		s.clearTableLocked()
-		if s.writeMutex.Unlock(); previous != nil {
+		if previous := s.replaceCurrent(nil); previous != nil {
 			previous.releaseReference()
 		}
 	}()

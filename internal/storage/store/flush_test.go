@@ -41,7 +41,7 @@ func TestEvictedRowsAndIndexMatchMapAcrossFlushesAndRestarts(t *testing.T) {
 			}
 		}
 		if s.Apply(SortWrites(writes), nil); batchIndex%5 == 0 {
-			flushToPebble(s)
+			s.Flush()
 		}
 		if batchIndex%250 == 0 {
 			disk = disk.Clone(0)
@@ -72,17 +72,17 @@ func TestIndexRowsDeletedBeforeTheirFlushLeaveNoTombstones(t *testing.T) {
 	// The search for a gap must not pass the last of these rows, which is behind more tombstones than it examines.
 	const flushedCount = 3 * tombstonesPerSearch
 	applyRange(1, flushedCount, false)
-	flushToPebble(s)
+	s.Flush()
 	applyRange(1, flushedCount-1, true)
-	flushToPebble(s)
+	s.Flush()
 	for _, isDeleted := range []bool{false, true} {
 		applyRange(0, 1, isDeleted)
 		applyRange(flushedCount-1, flushedCount, isDeleted)
 	}
-	flushToPebble(s)
+	s.Flush()
 	applyRange(flushedCount, 2*flushedCount, false)
 	applyRange(flushedCount, 2*flushedCount, true)
-	flushToPebble(s)
+	s.Flush()
 	if keys := listKeys(s, nil, nil); len(keys) > 0 {
 		t.Fatalf("the deleted rows %q exist", keys)
 	}
@@ -97,7 +97,7 @@ func TestPointReadSkipsTheTablesOfOtherKeys(t *testing.T) {
 	s := openEvictedStore(t, disk)
 	s.Apply([]Write{{Key: "middle", Value: make([]byte, evictingValueSize)}}, nil)
 	for range flushCount {
-		flushToPebble(s)
+		s.Flush()
 		s.Apply([]Write{{Key: "first"}, {Key: "ultimate"}}, nil)
 	}
 	s.Get("middle") // opens every table
@@ -113,7 +113,7 @@ func TestWarmUpReadsLongValuesOfADeepLevel0AFewTimes(t *testing.T) {
 	s := openEvictedStore(t, disk)
 	for index := range flushCount {
 		s.Apply([]Write{{Key: formatKey(index), Value: value}, {Key: formatKey(flushCount + index), Value: value}}, nil)
-		flushToPebble(s)
+		s.Flush()
 	}
 	disk = disk.Clone(0)
 	readCount := countTableReads(disk, "readDataBlock")

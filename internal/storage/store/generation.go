@@ -12,8 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-
-	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
 const (
@@ -42,24 +40,12 @@ type generation struct {
 	isObsolete     atomic.Bool // its files are deleted when it closes
 	scheduler      *compactionScheduler
 
-	ingestMutex       sync.Mutex   // is locked before runMutex
-	changeFiles       []changeFile // oldest first; needs ingestMutex
+	ingestMutex       sync.Mutex // is locked before runMutex
 	runMutex          sync.Mutex
-	hot               *hotRows
-	gaps              indexGaps
-	runs              []*run                  // the unflushed batches in order; its elements never change
-	longRows          map[string]rowReference // the last version of at least longRowBytes of each key in the open file
-	runBytes          int                     // of the batches
-	longestValueBytes int                     // of the batches
-	ingestions        []ingestion             // oldest first; replaced under both mutexes
-}
-
-func (g *generation) getPath(name string) string {
-	return g.store.options.FileSystem.PathJoin(g.store.getPath(g.number.getName()), name)
-}
-
-func (g *generation) syncDirectory() error {
-	return diskfile.SyncDirectory(g.store.options.FileSystem, g.getPath(""))
+	runs              []*run // oldest first; its elements never change
+	runBytes          int
+	longestValueBytes int         // of runs
+	ingestions        []ingestion // oldest first; replaced under both mutexes
 }
 
 func (s *pebbleStore) getMemTableSize() int {
@@ -104,7 +90,7 @@ func (s *pebbleStore) openGeneration(number generationNumber) (*generation, erro
 	if err != nil {
 		return nil, err
 	}
-	g := &generation{store: s, number: number, database: database, scheduler: scheduler, hot: newHotRows()}
+	g := &generation{store: s, number: number, database: database, scheduler: scheduler}
 	g.referenceCount.Store(1)
 	scheduler.startWorker(g)
 	return g, nil
@@ -122,28 +108,31 @@ func (g *generation) releaseReference() {
 	s.stopOnError(s.uncountGeneration())
 }
 
-// verifyGeneration reads the header value in Pebble of the current generation. It opens the database read-only,
+// verifyGeneration reads the header of the current generation. It opens the database read-only,
 // because a writable Pebble deletes the tables that a damaged MANIFEST no longer lists. Every error
 // is damage, except one from the operating system about a file that exists.
-func (s *pebbleStore) verifyGeneration() (headerValue []byte, err error) {
+func (s *pebbleStore) verifyGeneration() (batchCount uint64, header []byte, err error) {
 	path := s.getPath(s.state.generation.getName())
 	if err := checkPebbleVersion(s.options.FileSystem, path); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	options := s.buildPebbleOptions()
 	options.ReadOnly, options.DisableTableStats = true, true
 	database, err := pebble.Open(path, options)
 	if err == nil {
 		if err = s.verifyTableSizes(database, path); err == nil {
-			headerValue, err = readHeaderValue(database)
+			batchCount, header, err = readHeader(database)
 		}
 		err = errors.Join(err, database.Close())
+	}
+	if err == nil && batchCount < s.state.flushedBatchCount {
+		err = fmt.Errorf("%s holds %d batches, but %d were flushed", path, batchCount, s.state.flushedBatchCount)
 	}
 	var errno syscall.Errno
 	if err != nil && (!errors.As(err, &errno) || errors.Is(errno, fs.ErrNotExist)) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return headerValue, err
+	return batchCount, header, err
 }
 
 // verifyTableSizes detects missing and truncated tables, which Pebble checks only in the background.
@@ -171,24 +160,14 @@ func encodeHeaderValue(batchCount uint64, header []byte) []byte {
 	return append(binary.AppendUvarint(nil, batchCount), header...)
 }
 
-// decodeHeaderValue returns zero and an empty header for the empty value of a new store.
-func decodeHeaderValue(value []byte) (batchCount uint64, header []byte) {
-	batchCount, size := binary.Uvarint(value)
-	return batchCount, value[max(size, 0):]
-}
-
-func decodeBatchCount(headerValue []byte) uint64 {
-	batchCount, _ := decodeHeaderValue(headerValue)
-	return batchCount
-}
-
-func readHeaderValue(database *pebble.DB) ([]byte, error) {
+func readHeader(database *pebble.DB) (batchCount uint64, header []byte, err error) {
 	value, closer, err := database.Get(headerKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+		return 0, nil, nil
 	}
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	return bytes.Clone(value), closer.Close()
+	batchCount, size := binary.Uvarint(value)
+	return batchCount, bytes.Clone(value[max(size, 0):]), closer.Close()
 }

@@ -20,8 +20,6 @@ const (
 	// maxRunCount bounds the runs of a generation, as does Cache.getRunLimit.
 	maxRunCount              = 1024
 	minRunBytes, maxRunBytes = 2 << 20, 256 << 20
-	// A change file omits a version of at least longRowBytes that a later one in that file replaces.
-	longRowBytes = 512
 	// stallPollInterval is how often an ingestion checks whether level 0 is below maxSublevels again.
 	stallPollInterval = 10 * time.Millisecond
 )
@@ -61,7 +59,7 @@ func (w *tableWriter) addRow(key, value []byte, exists bool) error {
 
 // addRuns adds the newest version of each row of runs.
 func (w *tableWriter) addRuns(runs []*run) error {
-	for merger := newRunMerger(runs); merger.nextKey != nil; {
+	for merger := newRunMerger(runs, nil); merger.nextKey != nil; {
 		if err := w.addRow(merger.popRow()); err != nil {
 			return err
 		}
@@ -69,24 +67,18 @@ func (w *tableWriter) addRuns(runs []*run) error {
 	return nil
 }
 
-func (g *generation) createFile(path string) (vfs.File, error) {
-	file, err := g.store.options.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	return vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync}), nil
-}
-
 func (w *tableWriter) startTable(firstKey []byte) error {
 	if err := w.closeTable(); err != nil {
 		return err
 	}
 	g := w.generation
-	path := g.getPath(fmt.Sprintf("loaded-%d-%d", w.batchNumber, len(w.paths)))
-	file, err := g.createFile(path)
+	fileSystem := g.store.options.FileSystem
+	path := fileSystem.PathJoin(g.store.getPath(g.number.getName()), fmt.Sprintf("loaded-%d-%d", w.batchNumber, len(w.paths)))
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync})
 	options := g.store.buildPebbleOptions()
 	if w.ingestionID != "" {
 		options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, func() sstable.BlockPropertyCollector { return w.ingestionID })
@@ -117,55 +109,22 @@ func (w *tableWriter) ingestTables() error {
 	return w.generation.database.Ingest(context.Background(), w.paths)
 }
 
-// getRuns returns the unflushed batches, oldest first.
-func (g *generation) getRuns() []*run {
+// getRuns returns the runs, oldest first. If openView is not nil, it is called while they cannot change,
+// so that they are a correct overlay for the view of the database that it opens.
+func (g *generation) getRuns(openView func()) []*run {
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
+	if openView != nil {
+		openView()
+	}
 	return g.runs
 }
 
-// openHotView calls openDatabaseView while the hot rows cannot change, so that they are a correct overlay for the view that it opens.
-func (g *generation) openHotView(openDatabaseView func()) hotView {
+// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge. It returns
+// the fraction of their bounds that the runs have reached.
+func (g *generation) appendRun(r *run) (fillRatio float64) {
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
-	openDatabaseView()
-	return g.hot.openView()
-}
-
-type rowReference struct {
-	run   *run
-	index int
-}
-
-// applyRowLocked applies a row of a batch to the hot rows, and prepares it for the change file.
-func (g *generation) applyRowLocked(r *run, rowIndex int, location hotLocation) {
-	row, isHot := r.getVersion(rowIndex), location.slot >= 0
-	if isHot {
-		row.isInsertion = g.hot.inheritInsertion(location)
-	}
-	if !row.isInsertion && isIndexKey(g.store, row.key[1:]) {
-		row.isInsertion = g.gaps.containsKey(row.key[1:]) || row.isDeleted && isHot && g.gaps.searchKey(g, row.key[1:])
-	}
-	r.setFlags(rowIndex, row.rowFlags)
-	if g.hot.putRow(location, &row) >= longRowBytes {
-		if replaced := g.longRows[string(row.key)]; replaced.run != nil {
-			replaced.run.obsoleteIndexes = append(replaced.run.obsoleteIndexes, replaced.index)
-			delete(g.longRows, string(row.key))
-		}
-	}
-	if len(row.key)+len(row.value) >= longRowBytes {
-		if g.longRows == nil {
-			g.longRows = map[string]rowReference{}
-		}
-		g.longRows[string(row.key)] = rowReference{r, rowIndex}
-	}
-}
-
-// appendRun adds a batch, and the rows at hotIndexes to the hot rows. It returns the fraction of their bounds that the unflushed ones have reached.
-func (g *generation) appendRun(r *run, hotIndexes []int) (fillRatio float64) {
-	g.runMutex.Lock()
-	defer g.runMutex.Unlock()
-	g.hot.locateRows(r, hotIndexes, func(rowIndex int, location hotLocation) { g.applyRowLocked(r, rowIndex, location) })
 	g.runs = append(g.runs, r)
 	g.countRunLocked(r)
 	limitBytes := g.store.options.Cache.getRunLimit(g.longestValueBytes)
@@ -176,8 +135,8 @@ func (g *generation) countRunLocked(r *run) {
 	g.runBytes, g.longestValueBytes = g.runBytes+len(r.data), max(g.longestValueBytes, r.longestValueBytes)
 }
 
-// boundRuns flushes the runs in the background from half of their bounds, so that the writer waits only at a bound,
-// and only for the flush in progress.
+// boundRuns ingests the runs in the background from half of their bounds, so that the writer waits only at a bound,
+// and only for the ingestion in progress.
 func (g *generation) boundRuns(fillRatio float64) {
 	if fillRatio >= 1 {
 		g.ingestMutex.Lock()
@@ -188,20 +147,44 @@ func (g *generation) boundRuns(fillRatio float64) {
 	g.store.background.Go(func() {
 		defer g.releaseReference()
 		defer g.ingestMutex.Unlock()
-		g.store.stopOnError(g.flushRunsLocked(moveColdRows))
+		g.store.stopOnError(g.ingestRunsLocked())
 	})
+}
+
+// ingestRuns moves the runs to Pebble, durably. Their last header is in the same ingestion.
+func (g *generation) ingestRuns() error {
+	g.ingestMutex.Lock()
+	defer g.ingestMutex.Unlock()
+	return g.ingestRunsLocked()
 }
 
 func (g *generation) countSublevels() int { return int(g.database.Metrics().Levels[0].Sublevels) }
 
-// removeRuns follows the flush of the first runCount runs.
-func (g *generation) removeRuns(runCount int, ingestions []ingestion) {
+func (g *generation) ingestRunsLocked() error {
+	runs := g.getRuns(nil)
+	if len(runs) == 0 {
+		return nil
+	}
+	for g.countSublevels() >= maxSublevels {
+		time.Sleep(stallPollInterval)
+	}
+	writer := flush{tableWriter: tableWriter{generation: g}}
+	if g.store.table.HasEvicted() {
+		writer.ingestionID = newIngestionID()
+	}
+	if err := writer.writeRuns(runs); err != nil {
+		return err
+	}
+	if err := writer.ingestTables(); err != nil {
+		return err
+	}
+	ingestions := writer.appendIngestion(g.ingestions, min(g.countSublevels(), maxDeferredSublevels))
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
-	g.runs, g.ingestions = slices.Clone(g.runs[runCount:]), ingestions
-	g.gaps.resumeSearches()
+	g.runs, g.ingestions = slices.Clone(g.runs[len(runs):]), ingestions
 	g.runBytes, g.longestValueBytes = 0, 0
 	for _, r := range g.runs {
 		g.countRunLocked(r)
 	}
+	return nil
 }

@@ -60,7 +60,7 @@ func (l *pebbleLoader) AddChanges(writes []Write) error {
 			l.addFilterKey([]byte(write.Key))
 		}
 	}
-	r := newRun(getSortedWrites(writes), nil) // Finish overwrites the header
+	r := newRun(writes, nil) // Finish overwrites the header
 	l.runs, l.runBytes, l.longestValueBytes = append(l.runs, r), l.runBytes+len(r.data), max(l.longestValueBytes, r.longestValueBytes)
 	limitBytes := min(l.generation.store.options.Cache.getRunLimit(l.longestValueBytes)/2, maxLayerBytes)
 	if len(l.runs) < maxRunCount && int64(l.runBytes) < limitBytes {

@@ -19,7 +19,7 @@ func TestReadOfLongRowSkipsOlderVersions(t *testing.T) {
 	for version := range byte(versionCount) {
 		expected = bytes.Repeat([]byte{version}, rowformat.MaxValueBytes)
 		s.Apply([]Write{{Key: key, Value: expected}}, nil)
-		flushToPebble(s)
+		s.Flush()
 	}
 	readCount := countTableReads(disk, "readRow")
 	if actual, _ := s.Get(key); !bytes.Equal(actual, expected) || readCount.Load() == 0 || readCount.Load() >= versionCount {
@@ -32,7 +32,7 @@ func TestSmallCacheIngestsManyLongRowsAtOnce(t *testing.T) {
 	for index := range eagerSublevels / 2 {
 		s.Apply([]Write{{Key: buildOrderKey(index), Value: value}}, nil)
 	}
-	if flushToPebble(s); countSublevels(s) > 1 {
+	if s.Flush(); countSublevels(s) > 1 {
 		t.Errorf("level 0 has %d sublevels, expected at most 1", countSublevels(s))
 	}
 }
@@ -45,7 +45,7 @@ func TestReadOfLongRowPrefersTheRuns(t *testing.T) {
 		if actual, _ := s.Get(key); !bytes.Equal(actual, expected) {
 			t.Errorf("Get returned %.4x, expected %.4x", actual, expected)
 		}
-		flushToPebble(s)
+		s.Flush()
 	}
 }
 
@@ -54,7 +54,7 @@ func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
 	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, rowformat.MaxValueBytes)
 	for range eagerSublevels / 2 {
 		s.Apply([]Write{{Key: buildOrderKey(0), Value: value}}, nil)
-		flushToPebble(s)
+		s.Flush()
 	}
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()

@@ -4,25 +4,24 @@ import (
 	"bytes"
 	"errors"
 	"hash/maphash"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// rowReader reads single rows from the hot rows and Pebble, as of its first read or later. It uses an iterator, which unlike
+// rowReader reads single rows from the runs and Pebble, as of its first read or later. It uses an iterator, which unlike
 // DB.Get can use the bloom filters of the last level.
 type rowReader struct {
 	generation *generation
 	iterator   *pebble.Iterator
-	view       hotView
+	runs       []*run
 	rowKey     []byte
 }
 
-// openForKeys lets the reader skip the tables that have none of keys. It may then read no other key.
+// openForKeys lets the reader skip the runs and tables that have none of keys. It may then read no other key.
 func (r *rowReader) openForKeys(keys ...string) {
 	g, probes := r.generation, make([]filterProbe, len(keys))
-	g.store.replacementMutex.RLock()
-	defer g.store.replacementMutex.RUnlock()
 	for index, key := range keys {
 		if isIndexKey(g.store, key) {
 			return
@@ -33,9 +32,9 @@ func (r *rowReader) openForKeys(keys ...string) {
 	if skipped := g.findSkippedIngestions(probes); len(skipped) > 0 {
 		options.PointKeyFilters = append(make([]pebble.BlockPropertyFilter, 0, 2), skipped) // Pebble appends one.
 	}
-	iterator, view, err := g.openIterator(&options)
+	iterator, runs, err := g.openIterator(&options)
 	g.store.stopOnError(err)
-	r.iterator, r.view = iterator, view
+	r.iterator, r.runs = iterator, slices.DeleteFunc(slices.Clone(runs), func(r *run) bool { return r.filter.excludesAll(probes...) })
 }
 
 // readRow returns a copy of the value of key.
@@ -56,11 +55,11 @@ func (r *rowReader) visitRow(key string, visit func(value []byte)) (exists bool)
 	}
 	var err error
 	if r.iterator == nil {
-		r.iterator, r.view, err = r.generation.openIterator(&pebble.IterOptions{UseL6Filters: true})
+		r.iterator, r.runs, err = r.generation.openIterator(&pebble.IterOptions{UseL6Filters: true})
 		s.stopOnError(err)
 	}
-	value, exists, isHot := r.view.findRow(r.rowKey)
-	if !isHot && r.iterator.SeekPrefixGE(r.rowKey) { // the default comparer's prefix is the whole key
+	value, exists, isInRuns := findInRuns(r.runs, r.rowKey)
+	if !isInRuns && r.iterator.SeekPrefixGE(r.rowKey) { // the default comparer's prefix is the whole key
 		value, err = r.iterator.ValueAndErr()
 		s.stopOnError(err)
 		exists = true
@@ -74,10 +73,8 @@ func (r *rowReader) visitRow(key string, visit func(value []byte)) (exists bool)
 // visitLongRow is visitRow for the latest version of a long row. DB.Get stops at that version,
 // while an iterator would read the block of every older one, and retain it until its next seek in that sublevel.
 func (g *generation) visitLongRow(rowKey []byte, visit func(value []byte)) (exists bool) {
-	view := g.openHotView(func() {})
-	defer view.closeView()
-	value, exists, isHot := view.findRow(rowKey)
-	if !isHot {
+	value, exists, isInRuns := findInRuns(g.getRuns(nil), rowKey)
+	if !isInRuns {
 		stored, closer, err := g.database.Get(rowKey)
 		if errors.Is(err, pebble.ErrNotFound) {
 			return false
@@ -94,7 +91,6 @@ func (g *generation) visitLongRow(rowKey []byte, visit func(value []byte)) (exis
 
 func (r *rowReader) closeIterator() {
 	if r.iterator != nil {
-		r.view.closeView()
 		r.generation.store.stopOnError(r.iterator.Close())
 	}
 }
@@ -117,21 +113,8 @@ func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte,
 	defer g.releaseReference()
 	fill := tableFill{clearCount: clearCount, batchCount: g.batchCount.Load(), rows: make([]Write, 0, len(keys))}
 	reader, fillBytes := rowReader{generation: g}, 0
-	// A dirty row can become clean and be evicted after the reader has opened its view.
-	dirtyRows := map[int]Write{}
-	for index, key := range keys {
-		if value, exists, isDirty := s.table.GetDirty([]byte(key)); isDirty {
-			dirtyRows[index] = Write{Value: value, IsDeleted: !exists}
-		}
-	}
 	reader.openForKeys(keys...)
 	for index, key := range keys {
-		if row, isDirty := dirtyRows[index]; isDirty {
-			if visit(index, row.Value, !row.IsDeleted) {
-				continue
-			}
-			break
-		}
 		value, exists := reader.readRow(key)
 		if fillBytes += len(value); exists && fillBytes <= maxFillBytes && !isIndexKey(s, key) {
 			fill.rows = append(fill.rows, Write{Key: strings.Clone(key), Value: bytes.Clone(value)})

@@ -46,7 +46,7 @@ func (c *runCursor) moveTo(index int) {
 	c.index = index
 	c.prefix = loadPrefix(c.getKey())
 	if rows := c.run.rows; index+2 < len(rows) {
-		cacheline.PrefetchSlice(c.run.data[rows[index+1].offset:rows[index+2].offset])
+		cacheline.PrefetchSlice(c.run.data[rows[index+1].keyOffset:rows[index+2].keyOffset])
 		cacheline.Prefetch(&rows[min(index+6, len(rows)-1)])
 	}
 }
@@ -59,13 +59,15 @@ type runMerger struct {
 	winner int
 	// nextKey is the key that popRow returns next, or nil after the last.
 	nextKey []byte
+	// hasHiddenVersion means that an older run also had the last result of popRow.
+	hasHiddenVersion bool
 }
 
-func newRunMerger(runs []*run) *runMerger {
+func newRunMerger(runs []*run, from []byte) *runMerger {
 	m := &runMerger{cursors: make([]runCursor, len(runs)), losers: make([]int, len(runs))}
 	for index, r := range runs {
 		m.cursors[index].run = r
-		m.cursors[index].moveTo(0)
+		m.cursors[index].moveTo(r.seekKey(from))
 	}
 	if len(runs) > 0 {
 		m.winner = m.buildSubtree(1)
@@ -115,11 +117,18 @@ func (m *runMerger) advanceWinner() {
 	m.winner, m.nextKey = winner, cursors[winner].getKey()
 }
 
+// hasKeyBelow reports whether the next key is less than limit.
+func (m *runMerger) hasKeyBelow(limit []byte) bool {
+	return m.nextKey != nil && bytes.Compare(m.nextKey, limit) < 0
+}
+
 // popRow removes nextKey, which must not be nil.
 func (m *runMerger) popRow() (key, value []byte, exists bool) {
 	key, cursor := m.nextKey, m.cursors[m.winner]
 	value, exists = cursor.run.getValue(cursor.index)
+	m.hasHiddenVersion = false
 	for m.advanceWinner(); m.cursors[m.winner].prefix == cursor.prefix && bytes.Equal(m.nextKey, key); {
+		m.hasHiddenVersion = true
 		m.advanceWinner()
 	}
 	return key, value, exists

@@ -73,6 +73,6 @@ func TestBoundedScanCountsTombstones(t *testing.T) {
 		if nextKey := string(s.ScanBounded(nil, nil, 10, nil)); nextKey <= formatKey(9) || nextKey > formatKey(10) {
 			t.Fatalf("a scan of 10 tombstones in %s continues at %q", location, nextKey)
 		}
-		flushToPebble(s)
+		s.Flush()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
@@ -16,16 +15,6 @@ const maxQueuedFills = 4
 // maxFillBytes bounds the values that one GetMany caches.
 const maxFillBytes = 8 << 20
 
-// dirtyKind is the first byte of the keys whose rows can be dirty: the row table then has them, and the hot rows and Pebble do not.
-const dirtyKind = rowformat.RowRecord
-
-func getKind[Key string | []byte](key Key) byte {
-	if len(key) == 0 {
-		return 0
-	}
-	return key[0]
-}
-
 // tableFill holds rows that were read from disk after the store had these counts.
 type tableFill struct {
 	clearCount uint64
@@ -33,14 +22,11 @@ type tableFill struct {
 	rows       []Write
 }
 
-// residentRows is the store's row table. Outside Apply, each clean row in it equals that in the current generation.
+// residentRows is the store's row table. Outside Apply, each row in it equals that in the current generation.
 type residentRows struct {
 	table *rowtable.Table
 	// writeMutex is held to change the rows in Pebble or the table. It is locked before stateMutex.
 	writeMutex sync.Mutex
-	// replacementMutex is held from the replacement of a dirty row by a hot one until the hot rows have that.
-	// Meanwhile they may have a version that is older than both.
-	replacementMutex sync.RWMutex
 	// fills waits for the next holder of writeMutex.
 	fills chan tableFill
 	// diskReadCount counts the point reads that the table could not answer.
@@ -77,18 +63,15 @@ func (s *pebbleStore) updateTableLimit() {
 	s.table.SetLimit(max(limit-s.tokenIndexBytes.Load(), limit/4), limit/2)
 }
 
-// updateTableLocked applies the writes outside the index to the table, those of dirtyKind by applyRecords. It needs writeMutex.
-func (s *pebbleStore) updateTableLocked(g *generation, writes []Write, applyRecords func([]Write, func(key string) bool)) {
+// updateTableLocked applies the writes outside the index to the table. It needs writeMutex.
+func (s *pebbleStore) updateTableLocked(g *generation, writes []Write) {
 	reader := rowReader{generation: g}
 	defer reader.closeIterator()
-	for start, end := 0, 0; start < len(writes); start = end {
-		kind := getKind(writes[start].Key)
-		for end < len(writes) && getKind(writes[end].Key) == kind {
+	for start, end := 0, 0; start < len(writes); start = end + 1 {
+		for end = start; end < len(writes) && !isIndexKey(s, writes[end].Key); {
 			end++
 		}
-		if kind == dirtyKind {
-			applyRecords(writes[start:end], reader.hasRow)
-		} else if !isIndexKey(s, writes[start].Key) {
+		if end > start {
 			s.table.Apply(writes[start:end], reader.hasRow)
 		}
 	}
@@ -111,7 +94,7 @@ func (s *pebbleStore) submitFill(fill tableFill) {
 }
 
 // applyFillsLocked caches the queued rows that no later batch wrote. It drops a fill if one of those batches
-// is already flushed. It needs writeMutex.
+// is no longer a run. It needs writeMutex.
 func (s *pebbleStore) applyFillsLocked() {
 	var rowKey []byte
 	for range len(s.fills) {
@@ -120,13 +103,13 @@ func (s *pebbleStore) applyFillsLocked() {
 			continue
 		}
 		g := s.acquireCurrent()
-		runs, laterCount := g.getRuns(), int(g.batchCount.Load()-fill.batchCount)
+		runs, laterCount := g.getRuns(nil), int(g.batchCount.Load()-fill.batchCount)
 		if g.releaseReference(); laterCount > len(runs) {
 			continue
 		}
 		s.table.CacheRows(slices.DeleteFunc(fill.rows, func(row Write) bool {
 			rowKey = appendRowKey(rowKey[:0], row.Key)
-			isStale := slices.ContainsFunc(runs[len(runs)-laterCount:], func(r *run) bool { return r.containsKey(rowKey) })
+			_, _, isStale := findInRuns(runs[len(runs)-laterCount:], rowKey)
 			return isStale
 		}))
 	}

@@ -14,30 +14,12 @@ func appendRowKey[Key string | []byte](buffer []byte, key Key) []byte {
 func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
-	writes = getSortedWrites(writes)
 	r := newRun(writes, encodeHeaderValue(g.batchCount.Load()+1, header))
 	s.writeMutex.Lock()
 	s.applyFillsLocked()
-	isReplacing := false
-	s.updateTableLocked(g, writes, func(records []Write, isStored func(key string) bool) { // reads the rows as they are before the run
-		s.table.ApplyDirty(records, isStored, func() {
-			if !isReplacing {
-				s.replacementMutex.Lock()
-				isReplacing = true
-			}
-		})
-	})
-	hotIndexes := make([]int, 0, len(writes))
-	for index := range writes {
-		r.setFlags(index, rowFlags{writes[index].IsDeleted, writes[index].IsInsertion()})
-		if !writes[index].IsDirty() {
-			hotIndexes = append(hotIndexes, index)
-		}
-	}
-	fillRatio := g.appendRun(r, hotIndexes)
-	if g.batchCount.Add(1); isReplacing {
-		s.replacementMutex.Unlock()
-	}
+	s.updateTableLocked(g, writes) // reads the rows as they are before the run
+	fillRatio := g.appendRun(r)
+	g.batchCount.Add(1)
 	s.writeMutex.Unlock()
 	g.boundRuns(fillRatio)
 }
@@ -45,22 +27,19 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 type pebbleSnapshot struct {
 	generation *generation
 	snapshot   *pebble.Snapshot
-	view       hotView
+	runs       []*run
 }
 
 func (s *pebbleStore) NewSnapshot() Snapshot {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
 	g := s.acquireCurrent()
 	snapshot := &pebbleSnapshot{generation: g}
-	snapshot.view = g.openHotView(func() { snapshot.snapshot = g.database.NewSnapshot() })
-	snapshot.view.dirtyRows = s.table.OpenView()
+	snapshot.runs = g.getRuns(func() { snapshot.snapshot = g.database.NewSnapshot() })
 	return snapshot
 }
 
-func (s *pebbleSnapshot) openIterator(options *pebble.IterOptions) (*pebble.Iterator, hotView, error) {
+func (s *pebbleSnapshot) openIterator(options *pebble.IterOptions) (*pebble.Iterator, []*run, error) {
 	iterator, err := s.snapshot.NewIter(options)
-	return iterator, hotView{bucketDirectory: s.view.bucketDirectory, dirtyRows: s.view.dirtyRows}, err
+	return iterator, s.runs, err
 }
 
 func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
@@ -69,7 +48,6 @@ func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) boo
 }
 
 func (s *pebbleSnapshot) Close() {
-	s.view.closeView()
 	s.generation.store.stopOnError(s.snapshot.Close())
 	s.generation.scheduler.recheckGarbage()
 	s.generation.releaseReference()

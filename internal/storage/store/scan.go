@@ -6,21 +6,18 @@ import (
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
 
 // noKeyLimit lets a scan examine any number of keys.
 const noKeyLimit = math.MaxInt
 
-type iteratorOpener func(*pebble.IterOptions) (*pebble.Iterator, hotView, error)
+type iteratorOpener func(*pebble.IterOptions) (*pebble.Iterator, []*run, error)
 
 func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	s.ScanBounded(from, to, noKeyLimit, visit)
+	s.stopOnError(s.scanCurrent(from, to, visit))
 }
 
-// scanSortedRows is Scan without the dirty rows. It needs no mutex, and may hold any but runMutex.
-func (s *pebbleStore) scanSortedRows(from, to []byte, visit func(key, value []byte) bool) error {
+func (s *pebbleStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
 	_, err := scanRows(g.openIterator, from, to, noKeyLimit, visit)
@@ -28,32 +25,16 @@ func (s *pebbleStore) scanSortedRows(from, to []byte, visit func(key, value []by
 }
 
 func (s *pebbleStore) ScanBounded(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte) {
-	var g *generation
-	nextKey, err := scanRows(func(options *pebble.IterOptions) (iterator *pebble.Iterator, view hotView, err error) {
-		var dirtyRows *rowtable.DirtyView
-		if includesDirtyKind(from, to) {
-			s.writeMutex.Lock()
-			defer s.writeMutex.Unlock()
-			dirtyRows = s.table.OpenView()
-		}
-		g = s.acquireCurrent()
-		iterator, view, err = g.openIterator(options)
-		view.dirtyRows = dirtyRows
-		return iterator, view, err
-	}, from, to, keyLimit, visit)
-	if s.stopOnError(err); g != nil {
-		g.releaseReference()
-	}
+	g := s.acquireCurrent()
+	defer g.releaseReference()
+	nextKey, err := scanRows(g.openIterator, from, to, keyLimit, visit)
+	s.stopOnError(err)
 	return nextKey
 }
 
-func includesDirtyKind(from, to []byte) bool {
-	return getKind(from) <= dirtyKind && (to == nil || getKind(to) >= dirtyKind)
-}
-
-func (g *generation) openIterator(options *pebble.IterOptions) (iterator *pebble.Iterator, view hotView, err error) {
-	view = g.openHotView(func() { iterator, err = g.database.NewIter(options) })
-	return iterator, view, err
+func (g *generation) openIterator(options *pebble.IterOptions) (iterator *pebble.Iterator, runs []*run, err error) {
+	runs = g.getRuns(func() { iterator, err = g.database.NewIter(options) })
+	return iterator, runs, err
 }
 
 // iteratorBudget pauses an iterator after a number of keys, deleted ones included. Pebble skips tombstones inside
@@ -71,7 +52,7 @@ func (b *iteratorBudget) countKey(key []byte) (shouldSkip bool) {
 	return false
 }
 
-// scanRows merges the rows of an iterator with the hot rows that override them. See Store.ScanBounded.
+// scanRows merges the rows of an iterator with the runs that override them. See Store.ScanBounded.
 func scanRows(openIterator iteratorOpener, from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte, err error) {
 	options := pebble.IterOptions{LowerBound: appendRowKey(nil, from), UpperBound: headerKey}
 	if to != nil {
@@ -85,35 +66,33 @@ func scanRows(openIterator iteratorOpener, from, to []byte, keyLimit int, visit 
 	if keyLimit != noKeyLimit {
 		options.SkipPoint, limit = budget.countKey, budget.limit[:]
 	}
-	iterator, view, err := openIterator(&options)
-	defer view.closeView()
+	iterator, runs, err := openIterator(&options)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = cmp.Or(err, iterator.Close()) }()
-	cursor := newHotCursor(view, from, to)
+	merger := newRunMerger(runs, options.LowerBound)
 	for state := iterator.SeekGEWithLimit(options.LowerBound, limit); iterator.Error() == nil; {
 		switch {
-		case state == pebble.IterValid && (cursor.nextKey == nil || bytes.Compare(iterator.Key(), cursor.nextKey) < 0):
+		case state == pebble.IterValid && (merger.nextKey == nil || bytes.Compare(iterator.Key(), merger.nextKey) < 0):
 			if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[1:], value) {
 				return nil, err
 			}
 			state = iterator.NextWithLimit(limit)
-		case state == pebble.IterAtLimit && !cursor.hasKeyBelow(budget.nextKey):
+		case state == pebble.IterAtLimit && !merger.hasKeyBelow(budget.nextKey):
 			return budget.nextKey[1:], nil
-		case !cursor.hasKeyBelow(options.UpperBound):
+		case !merger.hasKeyBelow(options.UpperBound):
 			return nil, nil
 		case keyLimit == 0:
-			return bytes.Clone(cursor.nextKey[1:]), nil
+			return bytes.Clone(merger.nextKey[1:]), nil
 		default:
-			key, value, exists := cursor.getRow()
+			key, value, exists := merger.popRow()
 			if keyLimit--; exists && !visit(key[1:], value) {
 				return nil, nil
 			}
 			if state == pebble.IterValid && bytes.Equal(iterator.Key(), key) {
 				state = iterator.NextWithLimit(limit)
 			}
-			cursor.skipRow()
 		}
 	}
 	return nil, iterator.Error()

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
 
 const (
@@ -64,7 +62,7 @@ func (s *writeSorter) sortGroup(group []sortEntry, offset int) {
 	if len(group) < minRadixSortCount {
 		slices.Sort(group)
 	} else if !slices.IsSorted(group) {
-		rowtable.SortByHighHalf(group, s.scratch[:len(group)])
+		sortByDigit(group, s.scratch[:len(group)])
 	}
 	for start, end := 0, 1; start < len(group); start, end = end, end+1 {
 		for end < len(group) && group[end].getDigit() == group[start].getDigit() {
@@ -95,6 +93,25 @@ func (s *writeSorter) loadDigits(group []sortEntry, offset int) (hasBytes bool) 
 		group[position] = sortEntry(binary.BigEndian.Uint32(digit[:]))<<32 | sortEntry(entry.getIndex())
 	}
 	return hasBytes
+}
+
+// sortByDigit is a stable counting sort of each byte. The even number of passes leaves the result in entries.
+func sortByDigit(entries, scratch []sortEntry) {
+	for shift := 32; shift < 64; shift += 8 {
+		var positions [256]uint32
+		for _, entry := range entries {
+			positions[byte(entry>>shift)]++
+		}
+		var total uint32
+		for value, count := range &positions {
+			positions[value], total = total, total+count
+		}
+		for _, entry := range entries {
+			scratch[positions[byte(entry>>shift)]] = entry
+			positions[byte(entry>>shift)]++
+		}
+		entries, scratch = scratch, entries
+	}
 }
 
 // permuteWrites moves each write to the position of its entry, one cycle of the permutation at a time.

@@ -15,12 +15,13 @@ func (s *pebbleStore) GetStatistics() Statistics {
 	return Statistics{s.IsResident(), s.table.GetLiveSize() + s.tokenIndexBytes.Load(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
 }
 
-// GetSizeBytes returns the size of the store's tables, hot and dirty rows and token files, obsolete versions included.
+// GetSizeBytes returns the size of the store's tables, runs and token files, obsolete versions included.
 func (s *TokenStore) GetSizeBytes() uint64 {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
 	byteCount := uint64(g.database.Metrics().Total().TablesSize) + s.tokens.Load().GetFileBytes()
-	g.runMutex.Lock()
-	defer g.runMutex.Unlock()
-	return byteCount + uint64(g.hot.countBytesFrom(g.hot.firstFile)) + uint64(s.table.GetDirtySize())
+	for _, r := range g.getRuns(nil) {
+		byteCount += uint64(len(r.data))
+	}
+	return byteCount
 }

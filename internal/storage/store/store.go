@@ -1,6 +1,6 @@
 // Package store keeps the checkpointed rows of one partition: an ordered map whose batches become
-// durable atomically and in order, but only some time after they are applied. Recently changed rows are in
-// change files and in memory, Pebble holds the others, and a memory-resident table answers point reads.
+// durable atomically and in order, but only some time after they are applied. Pebble holds the rows on disk
+// and in order, and a memory-resident table answers point reads.
 //
 // Reads and writes return no error. When one fails, the store calls Options.OnFailure and blocks
 // the calling goroutine forever, so that no reply can be derived from a failed operation.
@@ -56,8 +56,8 @@ type Store interface {
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
 	// It reads Pebble, faster for sorted keys, and caches the rows.
 	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
-	// Apply atomically applies writes and replaces the header. It retains neither, but sets unexported fields
-	// of writes. The keys must be distinct, and sorted ones are applied faster.
+	// Apply atomically applies writes and replaces the header. It retains neither. The keys must be
+	// distinct, and sorted ones are applied faster.
 	Apply(writes []Write, header []byte)
 	// Flush makes every applied batch durable. It reports false if the store is closed.
 	Flush() bool

@@ -134,7 +134,7 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 			t.Errorf("second Open returned %v", err)
 		}
 	}))
-	testutil.RequireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, changeFilesVersion+1, func(*codec.Coder) {}))
+	testutil.RequireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, formatVersion+1, func(*codec.Coder) {}))
 	if err := runUntilFailure(disk, nil); !errors.Is(err, ErrVersion) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v, expected ErrVersion", err)
 	}
@@ -258,14 +258,9 @@ func TestFault05IOErrorAtEveryStepOfFlushStopsTheStore(t *testing.T) {
 }
 
 func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
-	checkIOErrorAtEveryStep(t, buildFlushedStore(t), 3, cacheBytes, wrapStore, readers["Scan"])
-}
-
-// checkIOErrorAtEveryStep flushes version on copies of original, and checks the recovered rows with read.
-func checkIOErrorAtEveryStep(t *testing.T, original *disktest.Disk, version byte, cacheBytes int64, wrapStore func(Store) Store, read func(Store) [][]byte) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 		for failingStep, isFlushed := int64(1), false; !isFlushed; failingStep++ {
-			disk := original.Clone(100)
+			disk := buildFlushedStore(t)
 			var step atomic.Int64
 			flushed := make(chan struct{}, 1)
 			err := runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
@@ -276,7 +271,7 @@ func checkIOErrorAtEveryStep(t *testing.T, original *disktest.Disk, version byte
 					}
 					return nil
 				})
-				applyVersion(wrapStore(s), version, 40)
+				applyVersion(wrapStore(s), 3, 40)
 				s.Flush()
 				disk.SetHook(nil)
 				flushed <- struct{}{}
@@ -285,7 +280,7 @@ func checkIOErrorAtEveryStep(t *testing.T, original *disktest.Disk, version byte
 				t.Fatalf("%v at step %d: Flush returned: %t; failure: %v", errno, failingStep, isFlushed, err)
 			}
 			testutil.RequireNoError(t, runUntilFailure(disk.Clone(0), func(s Store, header []byte) {
-				if !hasVersion(read(s), header[0]) || isFlushed && header[0] != version {
+				if !hasVersion(readers["Scan"](s), header[0]) || isFlushed && header[0] != 3 {
 					t.Errorf("%v at step %d: recovered a wrong state with header %v", errno, failingStep, header)
 				}
 			}))

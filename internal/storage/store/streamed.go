@@ -11,13 +11,13 @@ func (s *TokenStore) ApplyStreamed(writes []Write, header []byte, buildValue fun
 func (s *pebbleStore) ingestBatch(writes []Write, header []byte, buildValue func(Write) []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
-	s.stopOnError(g.flushRuns(moveAllRows))
+	s.stopOnError(g.ingestRuns())
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	writer := tableWriter{generation: g}
 	for _, write := range writes {
 		write.Value = buildValue(write)
-		s.updateTableLocked(g, []Write{write}, s.table.Apply)
+		s.updateTableLocked(g, []Write{write})
 		s.stopOnError(writer.addRow(appendRowKey(nil, write.Key), write.Value, !write.IsDeleted))
 	}
 	s.stopOnError(writer.addRow(headerKey, encodeHeaderValue(g.batchCount.Load()+1, header), true))

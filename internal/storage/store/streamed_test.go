@@ -29,14 +29,14 @@ func TestStreamedBatchOverridesPendingRun(t *testing.T) {
 	s, _, err := Open(testDirectory, Options{FileSystem: disktest.New(1), Cache: newTestCache(t, 64<<20)})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
-	s.Apply([]Write{{Key: "k", Value: []byte("old")}, {Key: "p", Value: []byte("old")}}, nil)
+	s.Apply([]Write{{Key: "k", Value: []byte("old")}}, nil)
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
-	if runCount := len(g.getRuns()); runCount != 1 {
+	if runCount := len(g.getRuns(nil)); runCount != 1 {
 		t.Fatalf("%d runs are pending before the streamed batch, expected 1", runCount)
 	}
-	g.store.ingestBatch([]Write{{Key: "k"}, {Key: "p"}}, nil, func(Write) []byte { return []byte("new") })
-	if actual, expected := listRows(s, "k", "q"), listModelRows(map[string]string{"k": "new", "p": "new"}, "k", "q"); !slices.Equal(actual, expected) {
+	g.store.ingestBatch([]Write{{Key: "k"}}, nil, func(Write) []byte { return []byte("new") })
+	if actual, expected := listRows(s, "k", "l"), listModelRows(map[string]string{"k": "new"}, "k", "l"); !slices.Equal(actual, expected) {
 		t.Fatalf("the rows are %v, expected %v", actual, expected)
 	}
 }

@@ -44,15 +44,15 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 	s := &TokenStore{pebbleStore: rows.(*pebbleStore), header: bytes.Clone(header)}
 	var scanErr error
 	scanner := rowformat.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
-		scanErr = errors.Join(scanErr, s.scanSortedRows(from, to, visit))
+		scanErr = errors.Join(scanErr, s.scanCurrent(from, to, visit))
 	})
 	s.mayHaveLegacyTokens.Store(rowformat.HasLegacyTokens(scanner))
 	var tokens *tokentable.Table
 	if err = scanErr; err == nil {
-		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanSortedRows)
+		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanCurrent)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.closeWithoutFlush()))
+		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), rows.Close()))
 	}
 	s.tokens.Store(tokens)
 	s.chargeIndexToCache()

@@ -24,10 +24,7 @@ func scanFlushedStore(t *testing.T, disk *disktest.Disk, cacheBytes int64) error
 
 // Corruption is quarantined without a check of the peers, so Pebble must never report a failed read as that.
 func TestTransientReadErrorAtEveryStepIsUnreadableAndLosesNothing(t *testing.T) {
-	checkTransientReadErrorAtEveryStep(t, buildFlushedStore(t))
-}
-
-func checkTransientReadErrorAtEveryStep(t *testing.T, original *disktest.Disk) {
+	original := buildFlushedStore(t)
 	for _, cacheBytes := range []int64{1, defaultCacheBytes} {
 		for failingStep, isInjected := int64(1), true; isInjected; failingStep++ {
 			disk := original.Clone(100)

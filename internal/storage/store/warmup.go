@@ -121,7 +121,7 @@ func (w *warmUp) runStep() error {
 func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 	chunk, byteCount, rowCount := <-w.emptyChunks, 0, 0
 	r.isLoaded = true
-	err := w.store.scanSortedRows(r.from, r.to, func(key, value []byte) bool {
+	err := w.store.scanCurrent(r.from, r.to, func(key, value []byte) bool {
 		if isIndexKey(w.store, key) {
 			r.from, r.isLoaded = []byte{key[0] + 1}, key[0] == math.MaxUint8
 			return false
