@@ -17,7 +17,7 @@ Pairs are mean / p99 in floors, on ring7. "Not measured" means that no work on t
 | Target | Measured |
 | --- | --- |
 | `make test` under 5 minutes on 2 cores | 4 min 8 s at 23fddd6, with other load on those cores |
-| CI under 20 minutes | 15 minutes beside other load, before the Lua commands and collections |
+| CI under 20 minutes | 16 min 24 s at c2fd19e0, beside other load |
 | README under 900 words | 867 |
 | Guides under 12,000 words | 8,536 at cbe2d2a, without the page on scripts. All pages together still have about 60,000 |
 | Only assembly in `node` | 692 lines, from 6,800 |
@@ -39,7 +39,7 @@ Pairs are mean / p99 in floors, on ring7. "Not measured" means that no work on t
 | Target | Measured |
 | --- | --- |
 | CPU a write in a short run: 0.55 of 482090b | **Missed:** 0.94 |
-| The same in the steady state: 0.4, at 1.08 / 1.35 | **Missed.** Not measured on a cluster. Storage and execution alone are unchanged, at 34.4 µs in `BenchmarkSteadyBooking`. [The redesign](design/hot-and-cold-rows.md) is unfinished and not in the product, and the second option for cold rows is not built |
+| The same in the steady state: 0.4, at 1.08 / 1.35 | **Missed.** Not measured on a cluster. Storage and execution alone are unchanged, at 34.4 µs in `BenchmarkSteadyBooking`. [The redesign](design/in-place-rows.md) reaches 28 to 31, is unfinished and not in the product, and the second option for cold rows is not built |
 | One partition: 120,000 writes/s at 1.15 / 1.5 | **Missed:** 1.19 to 1.21 / 1.46 to 1.85 at 90,000 |
 | One show: 90,000 at 1.25 / 1.5 | **Missed:** 1.275 / 1.48 at 60,000 |
 | 1,000 bytes allocated a write | **Missed:** [3,130 to 3,220](design/replication-allocations.md), from 4,010 to 4,150 |

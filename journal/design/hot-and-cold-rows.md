@@ -1,6 +1,6 @@
 # Hot and cold rows
 
-The first stage of this design is built and tested on the branch `wip/store`. It is not on main: it saves about 3 µs of a write and
+The first stage of this design is built and tested on the branch `wip/store`, and is part of commit fc092bb0, which d984a89b removes: it saves about 3 µs of a write and
 takes 0.8 GiB more memory, and its effect on a cluster's latency is not measured.
 [Rows in place](in-place-rows.md) continues it, and replaces the hot run.
 
