@@ -7,7 +7,7 @@ Pairs are mean / p99 in floors, on ring7. "Not measured" means that no work on t
 | Target | Measured |
 | --- | --- |
 | Every reproduction of a loss or wrong answer passes | The five new scripts pass. All scripts: 115 of 119 at e745d3cc. `upgrade_breaks_unfinished_restore` expects the deleted support for first-release restores. `documented_restart_procedures` needs a rollback. Two give no result, as before |
-| `test/promises -long` with seeds 21, 31 and a new one | 21 and 4409 pass at 23fddd6, and 31 at ab1755b. Seed 31 had failed once, on seven cores, with replies after 4.05 s; [that is only partly fixed](bugs/stall-is-not-counted-toward-deadline.md) |
+| `test/promises -long` with seeds 21, 31 and a new one | 21, 31 and, with local reads, 7717 pass at c2fd19e0. Seed 31 had failed once, on seven cores, with replies after 4.05 s; [that is only partly fixed](bugs/stall-is-not-counted-toward-deadline.md) |
 | No known loss or wrong answer | [The clock cases are fixed](reviews/clock-lower-end.md). Three cases remain, each with an argument that a second engineer could not break: f+1 rebooted clocks that are all ahead, [a misrouted bare `ONCE` of an unnamed library during a slot move](bugs/misrouted-once-during-slot-move.md), and the duplicate of an `ONCE` that a size limit refused |
 | The independent check after the last fix | [That checker](reviews/independent-check-new-commands.md) found no violation in 191,847 operations over 22 fault rounds at 615ddc35; 2 of 2,496 groups were undecided. It covers neither full load nor faults of most clocks. [Local reads](reviews/local-reads.md), [collections](reviews/collections.md) and [undeclared keys](reviews/scripts-with-undeclared-keys.md) have their own |
 | Data, logs, backups and exports of three releases open whole | [They do](reviews/upgrades-imports-and-salvage.md), with up to 46,000 keys |
