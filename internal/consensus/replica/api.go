@@ -205,6 +205,8 @@ type Request struct {
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table
+	// Transaction is nil unless the request is a piece. A refusal of any piece proves that the transaction never takes effect.
+	Transaction *Transaction
 	// Deadline, by Clock.Monotonic, shortens Limits.RequestTimeout unless it is zero.
 	Deadline time.Duration
 	// Done is called exactly once, within Limits.RequestTimeout and one interval.
