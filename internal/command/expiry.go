@@ -121,6 +121,11 @@ type RowReader interface {
 	rowformat.RowScanner
 }
 
+// RowPrefetcher is a RowReader that can load rows into the processor's cache together.
+type RowPrefetcher interface {
+	PrefetchRows(storageKeys [][]byte)
+}
+
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
 // their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
@@ -175,7 +180,11 @@ func readRecord(rows RowReader, recordKey []byte) (stored rowformat.Record) {
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
-	var keys, counters [][]byte
+	if prefetcher, ok := rows.(RowPrefetcher); ok {
+		prefetcher.PrefetchRows(recordKeys)
+	}
+	const typicalRefundCount = 2
+	keys, counters := make([][]byte, 0, (1+typicalRefundCount)*len(recordKeys)), make([][]byte, 0, typicalRefundCount*len(recordKeys))
 	for _, recordKey := range recordKeys {
 		keys = append(keys, rowformat.GetClientKey(recordKey))
 		for _, refund := range readRecord(rows, recordKey).Refunds {
@@ -201,5 +210,19 @@ func isSweepPaused(rows RowReader, slot uint16) bool {
 }
 
 func omitPausedSlots(rows RowReader, recordKeys [][]byte) [][]byte {
-	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isSweepPaused(rows, rowformat.DecodeSlot(recordKey)) })
+	isPaused := cacheBySlot(rows, isSweepPaused)
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isPaused(rowformat.DecodeSlot(recordKey)) })
+}
+
+// cacheBySlot returns a function that calls evaluate once for each slot.
+func cacheBySlot(rows RowReader, evaluate func(rows RowReader, slot uint16) bool) func(slot uint16) bool {
+	results := map[uint16]bool{}
+	return func(slot uint16) bool {
+		result, isCached := results[slot]
+		if !isCached {
+			result = evaluate(rows, slot)
+			results[slot] = result
+		}
+		return result
+	}
 }

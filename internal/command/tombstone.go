@@ -55,8 +55,9 @@ func CollectTombstones(rows RowReader, index rowformat.RowScanner, now order.Tim
 	}
 	indexKeys := scanTombstones(rows, 0, findFirstDeadline(rows, index, bound), limit)
 	// The store advances between these reads. A slot that is not loading now has all of its keys in the index afterwards.
+	isLoading := cacheBySlot(rows, isSlotLoading)
 	indexKeys = slices.DeleteFunc(indexKeys, func(indexKey []byte) bool {
-		return isSlotLoading(rows, rowformat.DecodeSlot(indexKey[rowformat.ExpiryPrefixBytes:]))
+		return isLoading(rowformat.DecodeSlot(indexKey[rowformat.ExpiryPrefixBytes:]))
 	})
 	bound = findFirstDeadline(rows, index, bound)
 	return buildTombstoneSweeps(slices.DeleteFunc(indexKeys, func(indexKey []byte) bool { return decodeTombstone(indexKey) >= bound }), 0)

@@ -1,11 +1,16 @@
 package statemachine
 
 import (
+	"slices"
 	"strings"
 
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
+
+// prefetchDistance is how many changes ahead collectWrites prefetches their content.
+const prefetchDistance = 8
 
 // batch is the changes of consecutive checkpoints, in execution order.
 type batch struct {
@@ -18,6 +23,7 @@ type batch struct {
 	// keyBytes and largeValueBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
 	keyBytes, largeValueBytes int
 	applied                   chan struct{}
+	spareWrites               []store.Write // an empty buffer, which the writer sets
 }
 
 // countChangesFrom must follow each append to changes, with its previous length.
@@ -73,8 +79,12 @@ func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
 func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []store.Write {
 	var keys strings.Builder
 	keys.Grow(b.keyBytes)
-	writes := make([]store.Write, 0, len(b.changes))
-	for _, c := range b.changes {
+	writes := slices.Grow(b.spareWrites, len(b.changes))
+	for index, c := range b.changes {
+		if index+2*prefetchDistance < len(b.changes) {
+			cacheline.Prefetch(b.changes[index+2*prefetchDistance])
+			cacheline.PrefetchSlice(b.changes[index+prefetchDistance].data)
+		}
 		if c.data != nil {
 			keys.Write(c.getKey())
 			key := keys.String()[keys.Len()-int(c.keyLength):]

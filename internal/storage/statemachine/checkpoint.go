@@ -66,7 +66,12 @@ func (m *Machine) submitBatch() {
 	}
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
-		m.sweep.observeWrites(m.applyBatch(b, checkpoint.encodeFields()))
+		b.spareWrites, m.spareWrites = m.spareWrites, nil
+		writes := m.applyBatch(b, checkpoint.encodeFields())
+		if m.sweep.observeWrites(writes); len(m.changeQueues) == 0 { // A queue may retain writes.
+			clear(writes)
+			m.spareWrites = writes[:0]
+		}
 		close(b.applied)
 	}
 }

@@ -83,6 +83,7 @@ type Machine struct {
 	transferCount  int // names the files of each transfer
 
 	changeQueues  []*changeQueue // of the running transfers; owned by the writer
+	spareWrites   []store.Write  // an empty buffer; owned by the writer
 	jobs          chan func()
 	flushRequests chan flushRequest
 	prefetchKey   func(storageKey []byte)
@@ -131,7 +132,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 		jobs:          make(chan func(), maxQueuedJobs),
 		flushRequests: make(chan flushRequest, maxQueuedJobs),
 	}
-	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, refundSearches: map[string]*refundSearch{}, emptyRanges: map[string]string{}}
+	m.sweep = sweepState{store: rows, refundSearches: map[string]*refundSearch{}, emptyRanges: map[string]string{}}
 	m.prefetchKey, m.lookahead.visitKey = m.overlay.prefetch, m.lookahead.addKey
 	m.readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	m.workers.Go(m.runWriter)

@@ -293,7 +293,7 @@ func (r *replica) checkSweep(t *rapid.T) {
 	r.machine.waitUntilApplied()
 	var actual []string
 	sweep := &r.machine.sweep
-	clear(sweep.collectedAt)
+	sweep.collected = collectedRows{}
 	sweep.Scan([]byte("a"), []byte(limit), func(key, _ []byte) bool { actual = append(actual, string(key)); return true })
 	checkpointed := r.history.computeRows(func(index int) bool { return index <= r.checkpointIndex })
 	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(checkpointed)), func(key string) bool { return key >= limit })

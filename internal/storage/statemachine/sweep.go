@@ -3,7 +3,6 @@ package statemachine
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -37,9 +37,7 @@ func (m *Machine) SubmitRows() {
 func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit int) []command.Operation {
 	s := &m.sweep
 	s.now, s.slots = now, slots
-	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
-		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
-	})
+	s.collected.dropExpiredRuns(now)
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
 	operations := command.CollectExpired(&refunds, index, now, limit)
 	return slices.Concat(operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
@@ -84,7 +82,8 @@ type sweepState struct {
 	store            store.Store
 	now              order.Timestamp
 	slots            slotmap.Table
-	collectedAt      map[string]order.Timestamp // by index row
+	collected        collectedRows
+	prefetchedValues []byte // a buffer
 	boundCollectedAt order.Timestamp
 	elapsedSearch    command.ElapsedSearch
 	garbageSearch    command.GarbageSearch
@@ -98,6 +97,15 @@ type sweepState struct {
 }
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
+
+// PrefetchRows implements command.RowPrefetcher.
+func (s *sweepState) PrefetchRows(storageKeys [][]byte) {
+	lookups, rows := make([]rowkey.Lookup, len(storageKeys)), make([]*rowkey.Lookup, len(storageKeys))
+	for index, key := range storageKeys {
+		lookups[index], rows[index] = rowkey.NewLookup(key), &lookups[index]
+	}
+	s.prefetchedValues = s.store.ResolveResident(s.prefetchedValues[:0], rows)
+}
 
 // Scan collects the rows for which visit returns true.
 func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
@@ -117,10 +125,9 @@ func (s *sweepState) scanOwned(from, to []byte, visit func(storageKey, value []b
 	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool { return rowformat.IsForeignExpiryRow(key, s.slots) || visit(key, value) })
 }
 
-// isCollectable is false for the rows of other slots and those in collectedAt.
+// isCollectable is false for the rows of other slots and those in collected.
 func (s *sweepState) isCollectable(key []byte) bool {
-	_, isCollected := s.collectedAt[string(key)]
-	return !isCollected && !rowformat.IsForeignExpiryRow(key, s.slots)
+	return !s.collected.containsKey(key) && !rowformat.IsForeignExpiryRow(key, s.slots)
 }
 
 func (s *sweepState) scanUncollected(from, to []byte, visit func(storageKey, value []byte) bool) {
@@ -129,7 +136,7 @@ func (s *sweepState) scanUncollected(from, to []byte, visit func(storageKey, val
 
 func (s *sweepState) collectRow(key, value []byte, visit func(storageKey, value []byte) bool) (isCollected bool) {
 	if isCollected = visit(key, value); isCollected {
-		s.collectedAt[string(key)] = s.now
+		s.collected.addKey(key, s.now)
 	}
 	return isCollected
 }

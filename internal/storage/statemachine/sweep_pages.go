@@ -15,7 +15,7 @@ func (m *Machine) CollectGarbage() []command.Operation {
 	})
 	operations, finishedKeys := s.garbageSearch.CollectSteps(s, index, s.slots, s.now)
 	for _, key := range finishedKeys {
-		s.collectedAt[key] = s.now
+		s.collected.addKey([]byte(key), s.now)
 	}
 	return operations
 }

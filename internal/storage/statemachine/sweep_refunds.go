@@ -60,7 +60,7 @@ func (r *refundReader) Scan(from, to []byte, visit func(storageKey, value []byte
 	search.cursor = string(lastKey)
 }
 
-// resumeSearch extends the search of from, which may be nil, up to to. dueRows are its pending rows that are not in collectedAt, sorted.
+// resumeSearch extends the search of from, which may be nil, up to to. dueRows are its pending rows that are not in collected, sorted.
 func (s *sweepState) resumeSearch(from, to []byte) (search *refundSearch, dueRows []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -69,7 +69,7 @@ func (s *sweepState) resumeSearch(from, to []byte) (search *refundSearch, dueRow
 	}
 	search.end = max(search.end, string(to))
 	for row := range search.pendingRows {
-		if _, isCollected := s.collectedAt[row]; !isCollected {
+		if !s.collected.containsKey([]byte(row)) {
 			dueRows = append(dueRows, row)
 		}
 	}
