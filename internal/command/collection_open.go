@@ -101,10 +101,13 @@ func (x *executor) SaveCollection(name []byte) error {
 		return err
 	}
 	if isEmpty {
+		e.reportSavedCollection(h.valueType)
 		e.RemoveValue()
+		e.ReportRemoval()
 	} else {
 		e.updateValue(e.tracked.descriptor)
 		e.Type = h.valueType
+		e.reportSavedCollection(h.valueType)
 	}
 	return nil
 }

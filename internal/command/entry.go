@@ -22,6 +22,8 @@ type entry struct {
 	storedDeadline  order.Milliseconds
 	storedTombstone order.Milliseconds
 	isDirty         bool
+	// isReportedPresent is HasValue as of the latest event.
+	isReportedPresent bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
 	isLargeValueShared bool
 	// tracked is the latest collection at this key, and handle the one that the running command has opened. Each may be nil.
@@ -133,6 +135,7 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
 		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
 		e.isDirty = e.DelayLegacyDeadline(x.now.legacyDelay)
+		e.isReportedPresent = e.HasValue
 		if e.Type != rowformat.TypeString && !x.isReading {
 			e.tracked = x.trackCollection(e, e.Type, e.Value)
 		}
@@ -186,6 +189,7 @@ func (x *executor) applyExpiry(e *entry) *entry {
 
 // commitEntries writes the modified entries, their rows of the expiry index, and the rows of their collections.
 func (x *executor) commitEntries() {
+	x.events.buffer.CommitEvents()
 	if len(x.collections.tracked) > 0 {
 		x.collections.commitChanges(x.state)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -46,6 +47,7 @@ func (e *entry) ApplyDeadlineOptions(i *registry.Instruction) {
 		x.setDeadline(e, i.GetDeadline(x.now.latest, x.now.unixOffset))
 		e.Provisional = getProvisional(i, x.now)
 		e.markModified()
+		e.ReportEvent(feed.ClassGeneric, "expire")
 	}
 }
 
@@ -101,5 +103,6 @@ func (e *entry) RemoveDeadline() bool {
 	}
 	e.Record = rowformat.Record{HasValue: true, Type: e.Type, LargeValue: e.LargeValue, Value: e.Value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
 	e.markModified()
+	e.ReportEvent(feed.ClassGeneric, "persist")
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -32,5 +33,8 @@ func (e *entry) MoveTo(key registry.Key) error {
 		destination.tracked, e.tracked.entry = e.tracked, destination
 	}
 	e.RemoveValue()
+	e.ReportEvent(feed.ClassGeneric, "rename_from")
+	destination.isReportedPresent = false // Redis reports a replaced destination as new too.
+	destination.ReportEvent(feed.ClassGeneric, "rename_to")
 	return nil
 }

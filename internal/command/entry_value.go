@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -29,10 +30,17 @@ func (e *entry) AssignValue(i *registry.Instruction, value []byte) {
 	if i.HasOption(registry.OptionKeepDeadline) {
 		e.updateValue(value)
 		e.Refunds = nil
+		e.ReportEvent(feed.ClassString, "set")
 		return
 	}
 	e.overwriteValue(value)
-	e.ApplyDeadlineOptions(i)
+	// Redis reports "expire" after the "set" of SET, and before that of MSETEX.
+	if i.Opcode == registry.OpcodeSet && !e.IsPastDeadline(i) {
+		e.ReportEvent(feed.ClassString, "set")
+	}
+	if e.ApplyDeadlineOptions(i); i.Opcode != registry.OpcodeSet && e.HasValue {
+		e.ReportEvent(feed.ClassString, "set")
+	}
 }
 
 func (e *entry) UpdateInteger(value int64) {

@@ -58,10 +58,11 @@ type executor struct {
 
 	entries     entrySet
 	collections collectionState
+	events      eventRecorder
 	// sortedDeclared is empty until the first call of isDeclared.
 	sortedDeclared []order.KeyHash
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
-	storageKey, expiryKey, encoded, digits []byte
+	storageKey, expiryKey, encoded, digits, eventName []byte
 	// decoder is a field so that decodeRow does not allocate it.
 	decoder codec.Coder
 }
@@ -99,7 +100,7 @@ func (x *executor) returnToPool() {
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
 	x.version, x.nonceCount = 0, 0
-	x.lateKeys = nil
+	x.lateKeys, x.events = nil, eventRecorder{}
 	executorPool.Put(x)
 }
 
@@ -122,6 +123,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		return nil, nil, err
 	}
 	x.position, x.declared = position, declared
+	x.events.startRecording(state)
 	x.usesLegacyRules, x.reply.IsDiscarding = !hasCurrentRules(payload), !needsReply
 	x.hasClockChecks = hasClockChecks(payload)
 	if x.program.isTimeBounded {
@@ -232,6 +234,7 @@ func (x *executor) executeProgram() (isApplied bool) {
 func (x *executor) discardEntries() {
 	x.collections.discardChanges()
 	x.entries.clearEntries()
+	x.events.buffer.DiscardEvents()
 	x.latestTombstone, x.refundCount = 0, 0
 }
 

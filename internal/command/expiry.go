@@ -36,6 +36,7 @@ func (x *executor) expireEntry(e *entry) {
 	}
 	e.ClearRecord()
 	e.markModified()
+	e.reportExpiry()
 	if x.refundCount > maxDueRefunds {
 		x.failure = errRefundBacklog
 		return
@@ -49,11 +50,13 @@ func (x *executor) expireEntry(e *entry) {
 func (x *executor) expireImmediately(e *entry) {
 	refunds := e.Refunds
 	e.RemoveValue()
+	e.ReportRemoval()
 	for _, refund := range refunds {
 		x.applyRefund(refund, x.now.earliest, true)
 	}
 	if !x.usesLegacyRules {
 		e.RemoveValue() // A counter that expired earlier may have refunded e.
+		e.ReportRemoval()
 	}
 }
 

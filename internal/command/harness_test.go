@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -22,6 +23,7 @@ type guardedState struct {
 	t        testing.TB
 	declared []order.KeyHash
 	fetched  []string
+	events   *feed.Buffer
 }
 
 // hashOwner restates the storage key layout independently of the package.
@@ -109,6 +111,7 @@ type database struct {
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
+	feed       feed.Feed
 }
 
 func newDatabase(t testing.TB) *database {
@@ -154,8 +157,10 @@ func (d *database) proposeOperation(operation command.Operation) string {
 	for {
 		// The epoch keeps positions unique when a test steps the time back.
 		position := order.Position{Epoch: order.Epoch(len(d.history) + 1), Timestamp: timestamp}
-		state := &guardedState{State: d.state, t: d.t, declared: keys}
+		d.feed.StartExecution(position)
+		state := &guardedState{State: d.state, t: d.t, declared: keys, events: d.feed.GetBuffer()}
 		reply, undeclared, err := command.Execute(state, position, keys, operation.Payload, true)
+		d.feed.FinishExecution(position)
 		if err != nil {
 			d.t.Fatalf("payload %.200q would stop the replica: %v", operation.Payload, err)
 		}

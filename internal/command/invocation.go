@@ -72,7 +72,7 @@ func (x *executor) runInvocation(i *registry.Instruction) {
 	err, replyLength, bulkBytes := errCopiedSize, len(x.reply.Buffer), x.reply.BulkBytes
 	if x.copiedBytes += i.Invocation.Spec.CostBytes; x.copiedBytes <= maxCopiedBytes {
 		outerCaller, handleCount := x.caller, len(x.collections.handles)
-		x.caller = i
+		x.caller, x.events.savedName = i, i.Invocation.Spec.Name
 		if err = x.checkStringKeys(i); err == nil {
 			err = i.Invocation.Spec.Run(x, i.Invocation.Arguments)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -95,6 +96,7 @@ func (x *executor) bindCounter(i *registry.Instruction) (rowformat.Incarnation, 
 	}
 	if !counter.HasValue {
 		counter.UpdateInteger(0)
+		counter.ReportEvent(feed.ClassString, "set")
 	}
 	return x.assignIncarnation(counter), nil
 }
@@ -129,6 +131,7 @@ func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Millis
 		if current, isInteger := counter.GetInteger(); isInteger {
 			sum, _ := integer.AddSaturating(current, r.Amount)
 			counter.UpdateInteger(sum)
+			counter.ReportEvent(feed.ClassString, "incrby")
 		}
 	}
 }
@@ -139,9 +142,11 @@ func (x *executor) addExactly(counter *entry, amount int64) {
 	current, isInteger := counter.GetInteger()
 	if sum, isExact := integer.AddSaturating(current, amount); isInteger && isExact {
 		counter.UpdateInteger(sum)
+		counter.ReportEvent(feed.ClassString, "incrby")
 	} else if counter.GetLength() <= maxSumBytes {
 		if value, isValid := new(big.Int).SetString(string(counter.Value), 10); isValid && value.String() == string(counter.Value) {
 			counter.updateValue(slices.Clip(value.Add(value, big.NewInt(amount)).Append(nil, 10)))
+			counter.ReportEvent(feed.ClassString, "incrby")
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -65,7 +66,9 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 			e.markModified()
 			if e.HasValue {
 				e.Incarnation = cmp.Or(e.Incarnation, previous)
+				e.ReportEvent(feed.ClassGeneric, "restore")
 			}
+			e.ReportRemoval()
 		}
 		if e.IsEmpty() {
 			e.Record = rowformat.Record{}

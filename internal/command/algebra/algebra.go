@@ -221,6 +221,9 @@ func StoreMembers[C any](tx registry.Transaction, destination []byte, members []
 	if err != nil {
 		return err
 	}
+	if len(members) == 0 {
+		tx.LoadKey(destination).ReportRemoval()
+	}
 	tx.GetReply().WriteInteger(int64(len(members)))
 	return registry.SaveIfModified(tx, destination, len(members) > 0)
 }

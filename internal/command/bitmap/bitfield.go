@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -155,6 +156,7 @@ func runSubcommands(tx registry.Transaction, arguments [][]byte, allowsWrites bo
 	}
 	if isModified {
 		key.UpdateValue(value)
+		key.ReportEvent(feed.ClassString, "setbit")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -110,6 +111,7 @@ func runSetBit(tx registry.Transaction, arguments [][]byte) error {
 	if previous != bit || len(value) > key.GetLength() {
 		target.writeField(value, bit)
 		key.UpdateValue(value)
+		key.ReportEvent(feed.ClassString, "setbit")
 	}
 	tx.GetReply().WriteInteger(previous)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 var errNegationSources = registry.Refuse(errors.New("ERR BITOP NOT must be called with a single source key.")) //nolint:revive,staticcheck // the text of Redis
@@ -88,7 +89,9 @@ func runOperation(tx registry.Transaction, arguments [][]byte) error {
 	destination := tx.LoadKey(arguments[2])
 	if destination.RemoveValue(); len(result) > 0 {
 		destination.UpdateValue(result)
+		destination.ReportEvent(feed.ClassString, "set")
 	}
+	destination.ReportRemoval()
 	tx.GetReply().WriteInteger(int64(len(result)))
 	return nil
 }

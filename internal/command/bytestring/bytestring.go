@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -86,6 +87,7 @@ func runLength(key registry.Key, _ *registry.Instruction, reply *registry.Reply)
 func runGetDelete(key registry.Key, _ *registry.Instruction, _ *registry.Reply) {
 	key.WriteValue()
 	key.RemoveValue()
+	key.ReportRemoval()
 }
 
 func runGetExpire(key registry.Key, i *registry.Instruction, _ *registry.Reply) {
@@ -133,5 +135,6 @@ func runAppend(key registry.Key, i *registry.Instruction, reply *registry.Reply)
 		return
 	}
 	key.AppendValue(i.Words[1])
+	key.ReportEvent(feed.ClassString, "append")
 	reply.WriteInteger(int64(length))
 }

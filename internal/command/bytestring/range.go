@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -51,6 +52,7 @@ func runSetRange(tx registry.Transaction, arguments [][]byte) error {
 		copy(value, key.LoadValue())
 		copy(value[offset:], part)
 		key.UpdateValue(value)
+		key.ReportEvent(feed.ClassString, "setrange")
 	}
 	tx.GetReply().WriteInteger(int64(key.GetLength()))
 	return nil

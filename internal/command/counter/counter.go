@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // Family registers the commands.
@@ -42,6 +43,7 @@ func runIncrement(key registry.Key, i *registry.Instruction, reply *registry.Rep
 		reply.WriteError(registry.ErrOverflow)
 	default:
 		key.UpdateInteger(sum)
+		key.ReportEvent(feed.ClassString, "incrby")
 		reply.WriteInteger(sum)
 	}
 }
@@ -64,7 +66,11 @@ func runBoundedIncrement(key registry.Key, i *registry.Instruction, reply *regis
 		return
 	case key.Exists() || !key.IsPastDeadline(i):
 		key.UpdateInteger(result)
-		if !i.HasOption(registry.OptionIfNoDeadline) || !key.HasDeadline() {
+		appliesOptions := !i.HasOption(registry.OptionIfNoDeadline) || !key.HasDeadline()
+		if !appliesOptions || !key.IsPastDeadline(i) {
+			key.ReportEvent(feed.ClassString, "incrby")
+		}
+		if appliesOptions {
 			key.ApplyDeadlineOptions(i)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // Redis computes INCRBYFLOAT in the long double of its platform. This file reproduces the 80-bit format of amd64 with
@@ -53,6 +54,7 @@ func runFloatIncrement(tx registry.Transaction, arguments [][]byte) error {
 		return err
 	}
 	key.UpdateValue(text)
+	key.ReportEvent(feed.ClassString, "incrbyfloat")
 	tx.GetReply().WriteBulk(text)
 	return nil
 }

@@ -48,6 +48,7 @@ func runMultiSet(tx registry.Transaction, arguments [][]byte) error {
 	if len(arguments)%2 != 0 {
 		return registry.Refuse(registry.NewArityError("hmset"))
 	}
+	tx.NameEvent("hset")
 	_, err := storePairs(tx, arguments[1], arguments[2:]...)
 	tx.GetReply().WriteConstant(resp.OK)
 	return err
@@ -56,6 +57,7 @@ func runMultiSet(tx registry.Transaction, arguments [][]byte) error {
 func runSetIfAbsent(tx registry.Transaction, arguments [][]byte) error {
 	_, isFound, err := findField(tx, arguments)
 	if err == nil && !isFound {
+		tx.NameEvent("hset")
 		_, err = storePairs(tx, arguments[1], arguments[2:]...)
 	}
 	tx.GetReply().WriteBoolean(!isFound)
@@ -140,6 +142,7 @@ func runGetDelete(tx registry.Transaction, arguments [][]byte) error {
 		return errFieldMismatch
 	}
 	tx.GetReply().WriteArrayHeader(len(arguments) - 4)
+	tx.NameEvent("hdel")
 	previousCount := hash.GetCount()
 	for _, field := range arguments[4:] {
 		value, isFound, _ := hash.GetValue(field) // The error is sticky.

@@ -91,6 +91,7 @@ func runDelete(tx registry.Transaction, i *registry.Instruction) {
 		}
 		if key.Exists() && key.MeetsConditions(i) {
 			key.RemoveValue()
+			key.ReportRemoval()
 			count++
 		}
 	}

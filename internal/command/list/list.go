@@ -11,8 +11,10 @@ import (
 )
 
 var (
-	openList = registry.Transaction.OpenList
-	listEnds = registry.EndNames{First: "left", Last: "right"}
+	openList   = registry.Transaction.OpenList
+	listEnds   = registry.EndNames{First: "left", Last: "right"}
+	pushEvents = registry.EndNames{First: "lpush", Last: "rpush"}
+	popEvents  = registry.EndNames{First: "lpop", Last: "rpop"}
 
 	errIndexOutOfRange = errors.New("ERR index out of range")
 )
@@ -62,6 +64,7 @@ func (p push) runPush(tx registry.Transaction, arguments [][]byte) error {
 		}
 	}
 	tx.GetReply().WriteInteger(int64(list.GetCount()))
+	tx.NameEvent(pushEvents.SelectName(p.direction))
 	return registry.SaveIfModified(tx, arguments[1], list.GetCount() > 0)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // popElements moves count elements of the list at key to the reply.
@@ -14,6 +15,7 @@ func popElements(tx registry.Transaction, key []byte, list *collection.List, dir
 	if err := list.PopElements(direction, count, tx.GetReply().WriteMember); err != nil {
 		return err
 	}
+	tx.NameEvent(popEvents.SelectName(direction))
 	return registry.SaveIfModified(tx, key, count > 0)
 }
 
@@ -103,5 +105,11 @@ func moveElement(tx registry.Transaction, sourceKey, destinationKey []byte, sour
 		return err
 	}
 	tx.GetReply().WriteBulk(moved)
-	return cmp.Or(tx.SaveCollection(sourceKey), tx.SaveCollection(destinationKey))
+	if source == destination { // It is saved once.
+		tx.LoadKey(sourceKey).ReportEvent(feed.ClassList, pushEvents.SelectName(destinationEnd))
+	}
+	tx.NameEvent(popEvents.SelectName(sourceEnd))
+	err = tx.SaveCollection(sourceKey)
+	tx.NameEvent(pushEvents.SelectName(destinationEnd))
+	return cmp.Or(err, tx.SaveCollection(destinationKey))
 }

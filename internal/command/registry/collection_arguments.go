@@ -63,8 +63,16 @@ func FindKeyword(word []byte, keywords []string) int {
 	return slices.IndexFunc(keywords, func(keyword string) bool { return IsKeyword(word, keyword) })
 }
 
-// EndNames are the keywords, in lower case, for the two ends of a collection.
+// EndNames are the keywords or events, in lower case, for the two ends of a collection.
 type EndNames struct{ First, Last string }
+
+// SelectName returns the name of the end at which direction starts.
+func (n EndNames) SelectName(direction collection.Direction) string {
+	if direction == collection.FromLast {
+		return n.Last
+	}
+	return n.First
+}
 
 // ParseDirection returns the direction that starts at the end that argument names.
 func (n EndNames) ParseDirection(argument []byte) (collection.Direction, error) {

@@ -1,6 +1,9 @@
 package registry
 
-import "github.com/vurelia/onetrip/internal/storage/rowformat"
+import (
+	"github.com/vurelia/onetrip/internal/storage/feed"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
 
 // Transaction is the execution of one proposal or read. Its modifications take effect together or not at all.
 // Every replica runs the same functions on it, so they must read no clock, random number or map order.
@@ -13,6 +16,9 @@ type Transaction interface {
 	// It copies arguments. The keys must be in the slot of the running command. If the proposal has not declared one,
 	// the reply is an error, nothing takes effect, and the proposal is repeated with that key.
 	Call(arguments [][]byte) (reply []byte)
+	// NameEvent sets the key event that the running command's later calls of SaveCollection report. It defaults to the
+	// command's name, and "" reports none.
+	NameEvent(name string)
 
 	Collections
 }
@@ -44,6 +50,12 @@ type Key interface {
 	HasDeadline() bool
 	// RemoveDeadline drops the deadline and the refunds, and reports whether there were any.
 	RemoveDeadline() bool
+
+	// ReportEvent follows a modification, and names it as Redis's keyspace notifications do. SaveCollection, MoveTo,
+	// RemoveDeadline and the methods of KeyRules report their own events.
+	ReportEvent(class feed.Class, name string)
+	// ReportRemoval reports "del" if the key existed at its latest event, and is now absent.
+	ReportRemoval()
 
 	KeyRules
 }

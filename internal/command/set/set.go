@@ -58,11 +58,13 @@ func runMove(tx registry.Transaction, arguments [][]byte) error {
 	}
 	isAdded, err := destination.AddMember(arguments[3])
 	if err == nil {
+		tx.NameEvent("srem")
 		err = registry.SaveIfModified(tx, arguments[1], true)
 	}
 	if err != nil {
 		return err
 	}
+	tx.NameEvent("sadd")
 	return registry.SaveIfModified(tx, arguments[2], isAdded)
 }
 

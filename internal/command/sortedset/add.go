@@ -115,5 +115,8 @@ func (a addition) runAdd(tx registry.Transaction, arguments [][]byte) error {
 	default:
 		tx.GetReply().WriteInteger(a.addedCount)
 	}
+	if a.isIncrement {
+		tx.NameEvent("zincr")
+	}
 	return registry.SaveIfModified(tx, arguments[1], a.addedCount+a.updatedCount > 0)
 }

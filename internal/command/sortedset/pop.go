@@ -13,6 +13,7 @@ func popMembers(tx registry.Transaction, key []byte, set *collection.SortedSet, 
 	if err := set.PopMembers(direction, count, write); err != nil {
 		return err
 	}
+	tx.NameEvent(registry.EndNames{First: "zpopmin", Last: "zpopmax"}.SelectName(direction))
 	return registry.SaveIfModified(tx, key, count > 0)
 }
 

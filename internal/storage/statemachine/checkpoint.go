@@ -36,6 +36,7 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 	}
 	m.overlay.releaseValues()
 	m.serveSnapshotRequests(position)
+	m.feed.AddCheckpoint(position)
 	if m.batch == nil {
 		m.batch, m.spareChanges = &batch{changes: m.spareChanges, applied: make(chan struct{})}, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -112,6 +113,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 		return Checkpoint{}, fmt.Errorf("install snapshot: %w", err)
 	}
 	m.overlay.dropRows()
+	m.feed.FailReaders(feed.ErrSnapshot)
 	m.checkpoint, m.submitted, m.unappliedBytes = staged.header, nil, 0
 	m.sweep.resetScans()
 	m.settleSnapshotRequests()

@@ -22,6 +22,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
@@ -70,6 +71,7 @@ type Machine struct {
 	sweep     sweepState
 	lookahead lookahead
 	dryRunner storeDryRunner
+	feed      feed.Feed
 
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
@@ -145,10 +147,12 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 // Execute runs a committed proposal. Proposals that share a key must execute in position order, and
 // position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
+	m.feed.StartExecution(position)
 	reply, undeclared, err := command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
 	if err != nil {
 		m.stopOnExecutionError(position, err)
 	}
+	m.feed.FinishExecution(position)
 	m.options.Waiters.NotifyKeys(keys)
 	return reply, undeclared
 }
@@ -200,6 +204,7 @@ func (m *Machine) Close() error {
 		return nil
 	}
 	m.isClosed = true
+	m.feed.FailReaders(feed.ErrClosed)
 	m.failSnapshotRequests(order.Position{Epoch: ^order.Epoch(0)}, errClosed)
 	stopped := make(chan struct{})
 	go func() {
