@@ -6,7 +6,7 @@ var collectionRowMutations = []mutation{
 		"discardEntries() {\n\tx.collections.discardChanges()", "discardEntries() {",
 		"command.TestCollectionKeys"},
 	{"collection rows: RENAME frees the pages", "command/entry_move.go",
-		"destination.tracked, e.tracked.entry = e.tracked, destination", "destination.tracked = e.tracked",
+		"destination.tracked, tracked.entry = tracked, destination", "destination.tracked = tracked",
 		"command.TestCollectionKeys"},
 	{"collection rows: a changed page leaves the descriptor equal", "command/collection/btree/forest.go",
 		"f.cache.lastNumber++", "",

@@ -18,7 +18,7 @@ func (discardingState) Delete([]byte)   {}
 func LoadPages(state State, payload []byte) {
 	x, err := acquireExecutor(discardingState{state}, order.Interval{}, payload)
 	defer x.returnToPool()
-	if err != nil || x.program.validateProgram(payload) != nil {
+	if err != nil || !x.program.isPiece && x.program.validateProgram(payload) != nil {
 		return
 	}
 	if x.program.hasInvocation {

@@ -49,8 +49,10 @@ type Operation struct {
 	Kind Kind
 	// ReturnsValues means that the reply may contain stored values. It is not coded.
 	ReturnsValues bool
-	// HasScript means that the operation may access any key of Slot.
+	// HasScript means that the operation may access any key of its slots.
 	HasScript bool
+	// IsMultiSlot means that the keys and the token are in several slots, and that MaySpanSlots is false.
+	IsMultiSlot bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.
@@ -66,6 +68,8 @@ type Operation struct {
 	// versions at which Partition owns them. It is empty in a step of a slot migration.
 	Partition slotmap.PartitionID
 	Claims    slotmap.Table
+	// Participation is set by the router in a piece.
+	Participation *Participation
 	// Deadline is when the reply is due. The router sets a zero one. It is not coded.
 	Deadline time.Time
 	// IsAbandoned reports whether the node that forwarded the operation may have given it up. It may be nil, and is not coded.
@@ -79,7 +83,13 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
-	codec.Bool(c, &operation.HasScript)
+	isPiece := operation.Participation != nil
+	if codec.Flags(c, &operation.HasScript, &operation.IsMultiSlot, &isPiece); isPiece {
+		if c.IsDecoding() {
+			operation.Participation = new(Participation)
+		}
+		serializeParticipation(c, operation.Participation)
+	}
 	if codec.Unsigned(c, &operation.CostClass); operation.CostClass >= CostClassCount {
 		c.Fail("operation has cost class %d, expected less than %d", operation.CostClass, CostClassCount)
 	}
@@ -102,6 +112,8 @@ type Options struct {
 	TokenRetention time.Duration
 	// Scripts has the sources for EVALSHA. It may be nil.
 	Scripts *ScriptCache
+	// AllowsSeveralSlots lets an Operation have IsMultiSlot.
+	AllowsSeveralSlots bool
 }
 
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.

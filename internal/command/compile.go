@@ -115,7 +115,8 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	}
 	slot, keys := slotmap.GetSlot(parsed.Words[0]), hashDistinctKeys(parsed.Words)
 	isSingleSlot := areInSlot(parsed.Words[1:], slot)
-	if !isSingleSlot && !hasTrait(&parsed, registry.TraitSpansSlots) {
+	isMultiSlot := !isSingleSlot && !hasTrait(&parsed, registry.TraitSpansSlots)
+	if isMultiSlot && !options.AllowsSeveralSlots {
 		return Operation{}, registry.ErrCrossSlot
 	}
 	var costClass CostClass
@@ -125,7 +126,7 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
 		ReturnsValues: returnsValues(&parsed), repeatedKeyCount: uint16(len(parsed.Words) - len(keys)),
-		HasScript: isScriptCommand(spec), isSingleSlot: isSingleSlot, CostClass: costClass,
+		HasScript: isScriptCommand(spec), IsMultiSlot: isMultiSlot, isSingleSlot: isSingleSlot, CostClass: costClass,
 	}, nil
 }
 
@@ -156,7 +157,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	instructions := acquireInstructions(&parsed)
 	defer releaseInstructions(instructions)
 	compiled, firstKey := program{instructions: instructions[:]}, token.Key
-	if len(parsed.Words) > 0 {
+	if len(parsed.Words) > 0 && (token.Key == nil || !sharesSlot(parsed.Words, token.Key)) {
 		firstKey = parsed.Words[0]
 	} else if !hasToken {
 		return compiled.buildKeylessOperation(KindWrite), nil
@@ -170,11 +171,11 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {
 		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 	}
-	return compiled.buildMultiKeyWrite(slot)
+	return compiled.buildMultiKeyWrite(slot, options)
 }
 
-// buildMultiKeyWrite checks that the program's keys are in slot and within MaxWriteKeys.
-func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
+// buildMultiKeyWrite checks that the program's keys are within MaxWriteKeys. slot is that of its token or first key.
+func (p *program) buildMultiKeyWrite(slot uint16, options Options) (Operation, error) {
 	keys := p.hashClientKeys()
 	if len(keys) > MaxWriteKeys {
 		return Operation{}, errWriteKeyCount
@@ -184,10 +185,16 @@ func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 	}
 	for key := range p.iterateKeys() {
 		if slotmap.GetSlot(key) != slot {
-			return Operation{}, registry.ErrCrossSlot
+			p.table.hasSeveralSlots = true
+			break
 		}
 	}
-	return p.buildOperation(KindWrite, slot, keys), nil
+	if p.table.hasSeveralSlots && !options.AllowsSeveralSlots {
+		return Operation{}, registry.ErrCrossSlot
+	}
+	operation := p.buildOperation(KindWrite, slot, keys)
+	operation.IsMultiSlot = p.table.hasSeveralSlots
+	return operation, nil
 }
 
 func (p *program) setToken(slot uint16, token []byte, retention order.Milliseconds) error {

@@ -124,10 +124,10 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		if t.tokenError != nil {
 			return Operation{}, t.tokenError
 		}
-		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
+		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey), t.options)
 	}
 	for firstKey := range compiled.iterateKeys() {
-		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
+		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey), t.options)
 	}
 	if slices.ContainsFunc(t.specs, isScriptCommand) {
 		return compiled.buildKeylessOperation(KindWrite), nil

@@ -190,6 +190,9 @@ func (x *executor) applyExpiry(e *entry) *entry {
 // commitEntries writes the modified entries, their rows of the expiry index, and the rows of their collections.
 func (x *executor) commitEntries() {
 	x.events.buffer.CommitEvents()
+	if x.piece != nil {
+		x.piece.omitUnstoredEntries(x.entries.list)
+	}
 	if len(x.collections.tracked) > 0 {
 		x.collections.commitChanges(x.state)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// A script may access keys outside KEYS if they are in the slot of KEYS, and its proposal declares that slot (rule 20).
+// A script may access keys outside KEYS if they are in a slot of KEYS, and its proposal declares its slots (rule 20).
 
 // These bound the keys and the runs of a program with such a script. Results depend on them, so they are part of the log's format.
 const maxScriptKeys, maxScriptRuns = 8192, 3
@@ -26,7 +26,7 @@ func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
 		if _, isListed := slices.BinarySearchFunc(h.sortedKeys, key, bytes.Compare); isListed {
 			continue
 		}
-		if len(h.sortedKeys) == 0 || slotmap.GetSlot(key) != slotmap.GetSlot(h.sortedKeys[0]) {
+		if !sharesSlot(h.sortedKeys, key) {
 			return fmt.Errorf("ERR script accessed the key '%s', which is not in the hash slot of KEYS; it had no effect",
 				registry.QuoteText(key, registry.MaxQuotedBytes))
 		}
@@ -40,7 +40,7 @@ func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
 
 func (x *executor) admitUnlistedKey(key []byte) error {
 	if slotKey := order.GetSlotKey(slotmap.GetSlot(key)); x.isReading || !x.isDeclared(slotKey) {
-		x.undeclared = append(x.undeclared, slotKey)
+		x.undeclared = appendSlotKeys(x.undeclared, x.program.listSlots())
 		return errUndeclaredCall
 	}
 	if len(key) > rowformat.MaxKeyBytes {
@@ -82,29 +82,35 @@ func (x *executor) appendLateEntries(entries []*entry) []*entry {
 	return entries
 }
 
-// declaresScriptSlot reports whether the program has a script, and its proposal declares the slot of its keys.
+// declaresScriptSlot reports whether the program has a script, and its proposal declares all slots of its keys.
+// In a piece it is always true, because only the owner of a key can check it, in pieceState.
 func (x *executor) declaresScriptSlot() bool {
 	slotKeys := order.SelectSlotKeys(x.sortedDeclared)
-	if len(slotKeys) > 0 && x.program.hasInvocation {
-		for key := range x.program.iterateKeys() {
-			return slices.Contains(slotKeys, order.GetSlotKey(slotmap.GetSlot(key)))
-		}
-	}
-	return false
+	return x.piece != nil || len(slotKeys) > 0 && x.program.hasInvocation && !slices.ContainsFunc(x.program.listSlots(), func(slot uint16) bool {
+		_, isDeclared := slices.BinarySearch(slotKeys, order.GetSlotKey(slot))
+		return !isDeclared
+	})
 }
 
-// PredictSlotKeys returns the slot key of payload if one of its scripts has needed its slot in this process. It is only a hint.
+// PredictSlotKeys returns the slot keys of payload if one of its scripts has needed a slot in this process. It is only a hint.
 func PredictSlotKeys(payload []byte) []order.KeyHash {
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	for index := 0; err == nil && index < len(x.program.instructions); index++ {
 		if i := &x.program.instructions[index]; hasTrait(i, registry.TraitScript) && len(i.Words) > 0 {
 			if cached := executedScripts.findEntry(i.Invocation.Arguments[1]); cached != nil && cached.needsSlot.Load() {
-				return []order.KeyHash{order.GetSlotKey(slotmap.GetSlot(i.Words[0]))}
+				return appendSlotKeys(nil, x.program.listSlots())
 			}
 		}
 	}
 	return nil
+}
+
+func appendSlotKeys(keys []order.KeyHash, slots []uint16) []order.KeyHash {
+	for _, slot := range slots {
+		keys = append(keys, order.GetSlotKey(slot))
+	}
+	return keys
 }
 
 // ListSlots returns the distinct slots of the client keys of payload. It returns nil for a payload that is malformed,
@@ -115,11 +121,5 @@ func ListSlots(payload []byte) (slots []uint16) {
 	if x.program = &x.decoded; x.program.decodeParts(payload, false) != nil || x.program.step != nil || x.program.isSingle(registry.OpcodeWriteRows) {
 		return nil
 	}
-	for key := range x.program.iterateKeys() {
-		if slot := slotmap.GetSlot(key); len(slots) == 0 || slots[0] != slot {
-			slots = append(slots, slot)
-		}
-	}
-	slices.Sort(slots)
-	return slices.Compact(slots)
+	return x.program.listSlots()
 }

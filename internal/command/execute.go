@@ -20,6 +20,7 @@ import (
 type executor struct {
 	state       State
 	largeValues LargeValueState // state, if it is one
+	piece       *pieceState     // state, if it is one
 	position    order.Position
 	now         interval
 	declared    []order.KeyHash
@@ -100,7 +101,7 @@ func (x *executor) returnToPool() {
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
 	x.version, x.nonceCount = 0, 0
-	x.lateKeys, x.events = nil, eventRecorder{}
+	x.lateKeys, x.piece, x.events = nil, nil, eventRecorder{}
 	executorPool.Put(x)
 }
 

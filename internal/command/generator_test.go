@@ -51,6 +51,8 @@ var placeholders = map[string][]string{
 type generator struct {
 	*rand.Rand
 	keyCount int
+	// hasSeveralSlots gives each key a slot of its own.
+	hasSeveralSlots bool
 	// lifetimes are the unused relative expiries. They are far apart, so that no comparison of two
 	// deadlines depends on how fast the test runs.
 	lifetimes []int
@@ -60,7 +62,12 @@ func newGenerator(seed uint64, keyCount int) *generator {
 	return &generator{Rand: rand.New(rand.NewPCG(seed, 0)), keyCount: keyCount}
 }
 
-func (g *generator) pickKey() string { return fmt.Sprintf("{t}%d", g.IntN(g.keyCount)) }
+func (g *generator) pickKey() string {
+	if g.hasSeveralSlots {
+		return fmt.Sprintf("t%d", g.IntN(g.keyCount))
+	}
+	return fmt.Sprintf("{t}%d", g.IntN(g.keyCount))
+}
 
 func (g *generator) pickLifetimeSeconds() int {
 	if len(g.lifetimes) == 0 {

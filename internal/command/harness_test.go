@@ -112,6 +112,8 @@ type database struct {
 	history    []proposal
 	retryCount int
 	feed       feed.Feed
+	// partitionCount divides the slots for executePieces, whose last call took roundCount rounds and exchanged inputBytes.
+	partitionCount, roundCount, inputBytes int
 }
 
 func newDatabase(t testing.TB) *database {
@@ -176,6 +178,9 @@ func (d *database) proposeOperation(operation command.Operation) string {
 func (d *database) submitOperation(operation command.Operation, err error) string {
 	if err != nil {
 		return "-" + err.Error() + "\r\n"
+	}
+	if d.partitionCount > 1 && (operation.IsMultiSlot || operation.Kind == command.KindRead && operation.MaySpanSlots()) {
+		return d.executePieces(operation)
 	}
 	if operation.Kind != command.KindWrite {
 		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); string(reply) == command.ReplyLongScan {

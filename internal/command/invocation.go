@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -159,7 +158,8 @@ func (x *executor) checkCallable(spec *registry.Spec) error {
 
 // loadCalledKeys removes those of keys that have expired, as loadKeys does for the program's own.
 func (x *executor) loadCalledKeys(keys [][]byte) (err error) {
-	if len(keys) > 0 && !areInSlot(keys, slotmap.GetSlot(x.caller.Words[0])) {
+	isInOtherSlot := func(key []byte) bool { return !sharesSlot(x.caller.Words, key) }
+	if !hasTrait(x.caller, registry.TraitScript) && slices.ContainsFunc(keys, isInOtherSlot) { // admitKeys has checked those of a script.
 		return errCallOtherSlot
 	}
 	if x.isReading && x.declared == nil { // The barrier of a read covers only these.

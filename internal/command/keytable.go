@@ -27,9 +27,10 @@ type tableKey struct {
 	start, end int
 }
 
-// keyTable holds the keys of a transaction's instructions in the order of their first use. They share a slot.
+// keyTable holds the keys of a transaction's instructions in the order of their first use.
 type keyTable struct {
-	keys []tableKey
+	keys            []tableKey
+	hasSeveralSlots bool
 	// buffer holds the keys. In a decoder, each is the end of its storage key.
 	buffer []byte
 	// indexes is nil until an encoder has more than maxLinearEntries keys.
@@ -120,6 +121,9 @@ func (t *keyTable) serializeKeys(c *codec.Coder) {
 func (t *keyTable) completeStorageKeys() {
 	slot := slotmap.GetSlot(t.getKey(0))
 	for index := range t.keys {
+		if t.hasSeveralSlots {
+			slot = slotmap.GetSlot(t.getKey(index))
+		}
 		t.keys[index].hash = order.HashKey(t.getKey(index))
 		rowformat.AppendRecordPrefix(t.getStorageKey(index)[:0], slot, t.keys[index].hash)
 	}

@@ -18,6 +18,8 @@ const (
 	payloadVersion = 2
 	// tablePayloadVersion is that of a transaction with a keyTable.
 	tablePayloadVersion = 4
+	// multiSlotPayloadVersion is tablePayloadVersion for keys of several slots.
+	multiSlotPayloadVersion = 14
 )
 
 // The flags in the first byte of a payload.
@@ -51,6 +53,10 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
+	// isPiece is set by restrictToPiece.
+	isPiece bool
+	// slots caches the result of listSlots.
+	slots []uint16
 
 	hasTable bool
 	table    keyTable
@@ -93,7 +99,9 @@ func (p *program) addInstruction(i *registry.Instruction) {
 // serializeKeys serializes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
 func (p *program) serializeKeys(c *codec.Coder) {
 	version := uint8(payloadVersion)
-	if p.hasTable {
+	if p.hasTable && p.table.hasSeveralSlots {
+		version = multiSlotPayloadVersion
+	} else if p.hasTable {
 		version = tablePayloadVersion
 	}
 	flags := codec.VersionAndFlags(c, "payload", version, codec.SelectFlag(p.isTransaction, payloadIsTransaction)|
@@ -137,7 +145,9 @@ func (p *program) serializeInstructions(c *codec.Coder) {
 	}
 }
 
-func hasKeyTable(payload []byte) bool { return codec.HasVersion(payload, tablePayloadVersion) }
+func hasKeyTable(payload []byte) bool {
+	return codec.HasVersion(payload, tablePayloadVersion) || codec.HasVersion(payload, multiSlotPayloadVersion)
+}
 
 // decodePayload fills p, whose byte slices then alias payload or p's buffers.
 func (p *program) decodePayload(payload []byte) error { return p.decodeParts(payload, true) }
@@ -148,7 +158,12 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	if p.isTimeBounded = hasTimeBounds(payload); p.isTimeBounded {
 		serializeTimeBounds(decoder, &p.timeBounds)
 	}
-	p.hasTable = hasKeyTable(decoder.GetBytes())
+	var header *pieceHeader
+	if codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {
+		header = new(pieceHeader)
+		serializePieceHeader(decoder, header)
+	}
+	p.hasTable, p.table.hasSeveralSlots = hasKeyTable(decoder.GetBytes()), codec.HasVersion(decoder.GetBytes(), multiSlotPayloadVersion)
 	if p.serializeKeys(decoder); needsInstructions || !p.hasTable {
 		p.serializeInstructions(decoder)
 	} else {
@@ -159,7 +174,11 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
 		}
 	}
-	return decoder.Finish()
+	err := decoder.Finish()
+	if header != nil && err == nil {
+		p.restrictToPiece(header)
+	}
+	return err
 }
 
 // encodePayload returns the payload in one allocation.

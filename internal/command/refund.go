@@ -113,7 +113,11 @@ func (x *executor) assignIncarnation(counter *entry) rowformat.Incarnation {
 // generateNonce returns a hash of the position and of the number of earlier calls.
 func (x *executor) generateNonce() uint64 {
 	var input [24]byte
-	for index, field := range [...]uint64{uint64(x.position.Epoch), uint64(x.position.Timestamp), x.nonceCount} {
+	epoch := uint64(x.position.Epoch)
+	if x.piece != nil { // The participants' epochs differ.
+		epoch = x.piece.header.transactionID
+	}
+	for index, field := range [...]uint64{epoch, uint64(x.position.Timestamp), x.nonceCount} {
 		binary.LittleEndian.PutUint64(input[8*index:], field)
 	}
 	x.nonceCount++

@@ -134,6 +134,9 @@ func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
 
 // NeedsLatest reports whether the result of a payload depends on the interval's upper end.
 func NeedsLatest(payload []byte) bool {
+	if decoded, isPiece := decodePiece(payload); isPiece { // Every participant may use this piece's interval.
+		payload = decoded.transaction
+	}
 	if (hasKeyTable(payload) || codec.HasVersion(payload, payloadVersion)) && payload[0]&payloadHasToken != 0 {
 		return true
 	}

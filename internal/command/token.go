@@ -62,9 +62,20 @@ func (x *executor) getTokenRow(row *rowkey.Lookup) (token rowformat.TokenRecord,
 	return token, isStored
 }
 
-// findToken returns the valid record of the program's token, from either kind of row. If there is none,
-// token has only the creation time of an expired record that the store has not discarded.
+// findToken is findStoredToken, except that a piece takes the record from the inputs.
 func (x *executor) findToken() (token rowformat.TokenRecord, isStored bool) {
+	if x.piece == nil {
+		return x.findStoredToken()
+	}
+	if x.program.locateKeys(); x.piece.token == nil {
+		return token, false
+	}
+	return *x.piece.token, true
+}
+
+// findStoredToken returns the valid record of the program's token, from either kind of row. If there is none,
+// token has only the creation time of an expired record that the store has not discarded.
+func (x *executor) findStoredToken() (token rowformat.TokenRecord, isStored bool) {
 	x.program.locateKeys()
 	token, isStored = x.getTokenRow(&x.program.compactTokenRow)
 	if !isStored || token.IsExpired || x.getTokenBound().Covers(rowformat.TokenLifetime{CreatedAt: int64(token.CreatedAt), Deadline: int64(token.Deadline)}) {

@@ -9,6 +9,9 @@ import (
 
 // validateProgram returns an error for a flag, an option, an enumerated value or a combination that this binary does not implement.
 func (p *program) validateProgram(payload []byte) error {
+	if p.isPiece {
+		return errPieceAsProposal
+	}
 	if flags := payload[0] & 0xf &^ getKnownTimeBoundsFlags(payload); p.isTimeBounded && flags != 0 {
 		return fmt.Errorf("time bounds have the unknown flags %#x", flags)
 	}

@@ -76,7 +76,7 @@ func (i *inbox) addSubmission(submitted submission) bool {
 	} else {
 		i.queued.hasOverflowed = true
 	}
-	shouldWake := hasCapacity && (!i.isDeferring || submitted.operation.Kind == command.KindStaleRead)
+	shouldWake := hasCapacity && (!i.isDeferring || submitted.operation.Kind == command.KindStaleRead || submitted.operation.Participation != nil)
 	i.mutex.Unlock()
 	if shouldWake {
 		i.wakeLoop()

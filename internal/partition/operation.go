@@ -154,7 +154,15 @@ func (p *Partition) startOperation(submitted *submission) {
 		IsMeasured:        operation.CostClass != 0,
 		IsReturnable:      true,
 		IsAbandoned:       operation.IsAbandoned,
+		Transaction:       convertParticipation(operation.Participation),
 	})
+}
+
+func convertParticipation(participation *command.Participation) *replica.Transaction {
+	if participation == nil {
+		return nil
+	}
+	return &replica.Transaction{ID: participation.TransactionID, Partitions: participation.Partitions}
 }
 
 // startedOperation is an operation that the replica has not answered yet.

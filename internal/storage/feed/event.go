@@ -53,6 +53,8 @@ func serializeEvent(c *codec.Coder, e *Event) {
 type Buffer struct {
 	// NeedsKeyEvents is false if no reader would get them.
 	NeedsKeyEvents bool
+	// HasSlot, unless nil, selects the events that AddEvent keeps.
+	HasSlot func(slot uint16) bool
 	// messages is allEvents without the key events.
 	allEvents, messages []byte
 	isCommitted         bool
@@ -60,6 +62,9 @@ type Buffer struct {
 
 // AddEvent copies event.
 func (b *Buffer) AddEvent(event Event) {
+	if b.HasSlot != nil && !b.HasSlot(event.Slot) {
+		return
+	}
 	start, encoder := len(b.allEvents), codec.NewEncoder(b.allEvents)
 	serializeEvent(encoder, &event)
 	if b.allEvents = encoder.GetBytes(); !event.Class.IsKeyEvent() {

@@ -19,16 +19,18 @@ import (
 //	'b'                               boundRecord   order.GlobalKey
 //	'h'   slot                        horizon       this storage key
 //	'o'   slot                        slotMarker    this storage key
+//	'e'   opaque                      opaque        no key: package replica defines it
 //	'x'   deadline, 'k' or 't' key    one header    the row that it names
 //
 // The hash prefix makes a position inside a slot fit in a SCAN cursor. The expiry index is ordered
 // by deadline, not by slot, so that one range scan finds everything that is due in a partition.
 const (
-	RowRecord  = 'k'
-	RowToken   = 't'
-	RowHorizon = 'h'
-	RowMarker  = 'o'
-	rowExpiry  = 'x'
+	RowRecord   = 'k'
+	RowToken    = 't'
+	RowHorizon  = 'h'
+	RowMarker   = 'o'
+	RowExchange = 'e'
+	rowExpiry   = 'x'
 
 	SlotPrefixBytes   = 1 + 2
 	RecordPrefixBytes = SlotPrefixBytes + 4

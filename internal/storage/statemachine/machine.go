@@ -81,6 +81,8 @@ type Machine struct {
 	snapshotRequests []snapshotRequest
 	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
 
+	hasPieces atomic.Bool
+
 	spillDirectory string
 	transferCount  int // names the files of each transfer
 
@@ -122,6 +124,7 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	}
 	m := newMachine(rows, checkpoint, options)
 	m.spillDirectory = spillDirectory
+	m.detectPieces()
 	return m, checkpoint.Checkpoint, nil
 }
 
@@ -144,8 +147,8 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 	return m
 }
 
-// Execute runs a committed proposal. Proposals that share a key must execute in position order, and
-// position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
+// Execute runs a committed proposal. Proposals that share a key must execute in position order.
+// If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
 	m.feed.StartExecution(position)
 	reply, undeclared, err := command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
@@ -157,10 +160,10 @@ func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload
 	return reply, undeclared
 }
 
-// beginExecution returns the State whose changes are journaled at position.
+// beginExecution returns the State whose changes are journaled at position, or else just above the last checkpoint.
 func (m *Machine) beginExecution(position order.Position) command.State {
-	if !m.checkpoint.Position.IsBefore(position) {
-		panic(fmt.Sprintf("machine: execution at %v is not above the checkpoint at %v", position, m.checkpoint.Position))
+	if !m.checkpoint.Position.IsBefore(position) { // The proposal was suspended.
+		position = m.checkpoint.Position.GetNext()
 	}
 	m.overlay.position = position
 	return m.beginCommand()

@@ -1,0 +1,120 @@
+package command
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+// Participation makes an Operation a piece of a transaction across partitions.
+type Participation struct {
+	TransactionID uint64
+	// Partitions are the participants, in ascending order.
+	Partitions []slotmap.PartitionID
+}
+
+func serializeParticipation(c *codec.Coder, p *Participation) {
+	codec.Fixed(c, &p.TransactionID)
+	if partitionCount := codec.Length(c, len(p.Partitions)); c.IsDecoding() {
+		p.Partitions = make([]slotmap.PartitionID, partitionCount)
+	}
+	for index := range p.Partitions {
+		codec.Unsigned(c, &p.Partitions[index])
+	}
+}
+
+// SlotKeys are the Keys of an Operation that belong to one slot.
+type SlotKeys struct {
+	Slot uint16
+	Keys []order.KeyHash
+}
+
+// GroupKeysBySlot returns the Keys of a client's operation in ascending order of slots. A token is a key of its slot.
+func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	if err != nil {
+		return nil, err
+	}
+	keys := map[uint16][]order.KeyHash{}
+	addKey := func(slot uint16, key []byte) { keys[slot] = append(keys[slot], order.HashKey(key)) }
+	for key := range x.program.iterateKeys() {
+		addKey(slotmap.GetSlot(key), key)
+	}
+	for counter := range x.program.iterateUnlistedCounters() {
+		addKey(slotmap.GetSlot(counter), counter)
+	}
+	x.program.visitTokenRows(func(storageKey []byte) { addKey(rowformat.DecodeSlot(storageKey), storageKey) })
+	for _, slot := range slices.Sorted(maps.Keys(keys)) {
+		groups = append(groups, SlotKeys{slot, sortDistinct(keys[slot])})
+	}
+	return groups, nil
+}
+
+// listSlots returns the distinct slots of the keys from iterateKeys, in ascending order.
+func (p *program) listSlots() []uint16 {
+	if p.slots == nil {
+		for key := range p.iterateKeys() {
+			if slot := slotmap.GetSlot(key); len(p.slots) == 0 || p.slots[0] != slot {
+				p.slots = append(p.slots, slot)
+			}
+		}
+		slices.Sort(p.slots)
+		p.slots = slices.Compact(p.slots)
+	}
+	return p.slots
+}
+
+func (p *program) hasScript() bool {
+	return slices.ContainsFunc(p.instructions, func(i registry.Instruction) bool { return hasTrait(&i, registry.TraitScript) })
+}
+
+// sharesSlot reports whether key is in the slot of one of keys.
+func sharesSlot(keys [][]byte, key []byte) bool {
+	slot := slotmap.GetSlot(key)
+	return slices.ContainsFunc(keys, func(other []byte) bool { return slotmap.GetSlot(other) == slot })
+}
+
+// SplitByOwner returns an Operation without a payload for each owner of the slots in groups, in ascending order.
+// It returns nil if table lacks one of the slots.
+func SplitByOwner(groups []SlotKeys, table slotmap.Table) (parts []Operation) {
+	for _, group := range groups {
+		run := table.FindRun(group.Slot)
+		if run.First, run.Last = group.Slot, group.Slot; run.Version == 0 {
+			return nil
+		}
+		index := 0
+		for index < len(parts) && parts[index].Partition != run.Owner {
+			index++
+		}
+		if index == len(parts) {
+			parts = append(parts, Operation{Partition: run.Owner, Slot: group.Slot})
+		}
+		parts[index].Claims, parts[index].Keys = parts[index].Claims.Append(run), append(parts[index].Keys, group.Keys...)
+	}
+	for index := range parts {
+		parts[index].Keys = sortDistinct(parts[index].Keys)
+	}
+	slices.SortFunc(parts, func(a, b Operation) int { return int(a.Partition) - int(b.Partition) })
+	return parts
+}
+
+// ConvertToPieces makes each result of SplitByOwner a piece of transaction. id must be random.
+func ConvertToPieces(parts []Operation, transaction *Operation, id uint64) {
+	header, shared := pieceHeader{transactionID: id}, &Participation{TransactionID: id}
+	for index := range parts {
+		part := &parts[index]
+		shared.Partitions = append(shared.Partitions, part.Partition)
+		header.index, header.slots = uint16(index), header.slots[:0]
+		for slot := range part.Claims.IterateSlots() {
+			header.slots = append(header.slots, slot.First)
+		}
+		part.Kind, part.Participation, part.Payload = transaction.Kind, shared, encodePiece(header, transaction.Payload)
+		part.ReturnsValues, part.HasScript, part.CostClass = transaction.ReturnsValues, transaction.HasScript, transaction.CostClass
+	}
+}

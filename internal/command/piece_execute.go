@@ -1,0 +1,184 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// Every participant runs the whole program in rounds. Each run reads the first rounds of all inputs, so it is the same at
+// every site. Its reads of further own rows form the next round. See journal/design/transaction-execution.md.
+
+var errPieceAsProposal = errors.New("the payload is a piece of a transaction, which needs its inputs")
+
+// ExecutePiece is Execute for a piece with time bounds. inputs has the longest known input of each participant, or nil.
+// It changes state only if it finishes. Until then, the rows of the declared keys must not change between calls.
+func ExecutePiece(state State, position order.Position, declared []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) (order.PieceResult, error) {
+	decoded, isPiece := decodePiece(payload)
+	if !isPiece || !hasCurrentRules(payload) || int(decoded.index) >= len(inputs) {
+		return order.PieceResult{}, fmt.Errorf("the payload is not a piece with time bounds and an index below %d", len(inputs))
+	}
+	rounds, err := decodeInputs(inputs)
+	if err != nil {
+		return order.PieceResult{}, err
+	}
+	run := pieceRun{piece: decoded, position: position, version: payload[0] >> 4}
+	run.state = pieceState{State: state, header: &run.pieceHeader, declared: sortDistinct(slices.Clone(declared)), rows: map[string]inputRow{}}
+	result, err := run.runRounds(inputs[decoded.index], rounds)
+	if !needsReply {
+		result.Reply = nil
+	}
+	return result, err
+}
+
+// pieceRun is the state of one call of ExecutePiece.
+type pieceRun struct {
+	piece
+	position order.Position
+	version  uint8
+	state    pieceState
+	// flags is the union of those of the rounds that state has.
+	flags uint8
+}
+
+func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.PieceResult, err error) {
+	for addedCount := 0; ; {
+		roundCount := len(rounds[r.index])
+		if slices.ContainsFunc(rounds, func(other []inputRound) bool { return len(other) < roundCount }) {
+			return order.PieceResult{Input: input}, nil
+		}
+		result = order.PieceResult{Input: input, IsFinished: true, HasEffect: true}
+		hasToken := roundCount > 0 && slices.ContainsFunc(rounds, func(input []inputRound) bool { return input[0].flags&roundHasToken != 0 })
+		if !hasToken && roundCount > 0 && rounds[r.index][roundCount-1].flags&roundLacksKeys != 0 {
+			r.addRounds(rounds, addedCount, roundCount-1) // The repeated run finds the same keys.
+			_, err = r.runProgram(roundCount == 1)
+			result.HasEffect, result.Undeclared = false, sortDistinct(r.state.undeclared)
+			return result, err
+		}
+		switch r.addRounds(rounds, addedCount, roundCount); {
+		case hasToken: // The program reads nothing else.
+		case r.flags&roundLacksKeys != 0:
+			result.HasEffect = false
+			return result, nil
+		case r.flags&roundIsOversized != 0:
+			result.Reply = registry.EncodeError(errInputSize)
+			return result, nil
+		}
+		if result.Reply, err = r.runProgram(roundCount == 0); err != nil || !r.state.isIncomplete {
+			return result, err
+		}
+		if roundCount >= maxInputRounds {
+			result.Reply = registry.EncodeError(errInputRounds)
+			return result, nil
+		}
+		input = appendInputRound(input, &r.state.nextRound)
+		rounds[r.index], addedCount = append(rounds[r.index], r.state.nextRound), roundCount
+	}
+}
+
+// addRounds adds the rounds in [start, end) of each participant to the state.
+func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
+	if start == 0 && end > 0 {
+		r.timeBounds = selectTimeBounds(rounds)
+	}
+	for _, input := range rounds {
+		for index := start; index < end; index++ {
+			round := &input[index]
+			if r.flags |= round.flags; round.flags&roundHasToken != 0 {
+				r.state.token = &round.token
+			}
+			for _, row := range round.rows {
+				r.state.rows[string(row.storageKey)] = row
+			}
+		}
+	}
+}
+
+// selectTimeBounds returns the first closed interval of a participant, or else the first interval. Each was read between the
+// transaction's request and its reply, and was confirmed like that of any committed proposal.
+func selectTimeBounds(rounds [][]inputRound) interval {
+	index := slices.IndexFunc(rounds, func(input []inputRound) bool {
+		return input[0].timeBounds.latest != 0 && input[0].timeBounds.uptime.Process == 0
+	})
+	return rounds[max(index, 0)][0].timeBounds
+}
+
+func (r *pieceRun) runProgram(isFirstRound bool) (reply []byte, err error) {
+	s := &r.state
+	s.isIncomplete, s.nextRound = isFirstRound, inputRound{}
+	x, err := acquireExecutor(s, order.Interval{}, r.transaction)
+	defer x.returnToPool()
+	if err == nil {
+		err = x.program.validateAsTransaction(r.transaction)
+	}
+	if err != nil {
+		return nil, err
+	}
+	x.piece, x.position, x.declared, x.version, x.hasClockChecks = s, r.position, x.program.hashClientKeys(), r.version, true
+	x.now, x.program.isTimeBounded = r.timeBounds, true
+	if x.events.startRecording(s.State); x.events.buffer != nil {
+		x.events.buffer.HasSlot = r.hasSlot
+	}
+	switch {
+	case isFirstRound:
+		x.readFirstRound(&s.nextRound)
+	case x.program.tokenKey != nil:
+		x.executeWithToken()
+	default:
+		x.executeProgram()
+	}
+	if s.undeclared != nil {
+		s.nextRound.flags, s.nextRound.rows = s.nextRound.flags|roundLacksKeys, nil
+		if x.program.hasScript() && !isFirstRound {
+			s.undeclared = appendSlotKeys(s.undeclared, r.slots)
+		}
+	}
+	if s.isIncomplete {
+		x.events.buffer.DiscardEvents()
+	} else if x.hasCorruptCollection() {
+		return nil, x.failure
+	}
+	return x.copyReply(), s.failure
+}
+
+// validateAsTransaction is validateProgram for the program inside a piece.
+func (p *program) validateAsTransaction(payload []byte) error {
+	isInternal := slices.ContainsFunc(p.instructions, func(i registry.Instruction) bool {
+		return hasTrait(&i, registry.TraitInternal|registry.TraitStandalone)
+	})
+	if isInternal || p.isPiece || p.isTimeBounded || p.step != nil {
+		return errors.New("the piece contains another payload than a client's command or transaction")
+	}
+	return p.validateProgram(payload)
+}
+
+// readFirstRound reads the own token and records. It also runs the commands as if the other participants' keys were absent,
+// which reads the pages and long values of each command whose keys are all here.
+func (x *executor) readFirstRound(round *inputRound) {
+	s := x.piece
+	round.flags, round.timeBounds = roundIsFirst, x.now
+	if x.program.tokenKey != nil && s.ownsRow(x.program.tokenKey) {
+		token, isStored := x.findStoredToken()
+		if s.failure = x.failure; isStored {
+			round.flags, round.token = round.flags|roundHasToken, token
+			return
+		}
+	}
+	x.loadKeys()
+	hasOmittedRows := false
+	for _, e := range x.fetchProgramEntries() {
+		x.applyExpiry(e)
+		hasOmittedRows = hasOmittedRows || e.LargeValue != nil || len(e.Refunds) > 0 || e.tracked != nil && e.tracked.decodeSummary().PageCount > 0
+	}
+	x.copiedBytes, x.scripts = 0, scriptTotals{}
+	for index := 0; hasOmittedRows && index < len(x.program.instructions); index++ {
+		if i := &x.program.instructions[index]; i.Opcode == registry.OpcodeCheck {
+			x.loadOnlyEntry(i).MeetsConditions(i)
+		} else if !hasTrait(i, registry.TraitScript) {
+			x.runInstruction(i)
+		}
+	}
+}
