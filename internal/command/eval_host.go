@@ -121,7 +121,7 @@ func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (re
 
 // CallCommand implements script.Host.
 func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
-	x, spec := h.executor, Lookup(arguments[0])
+	x, spec := h.executor, h.executor.lookupCommand(arguments[0])
 	h.callCount++
 	switch {
 	case spec == nil:
@@ -167,7 +167,7 @@ func (h *scriptHost) runCheck(spec *registry.Spec, arguments [][]byte) (reply []
 
 // CheckPermission implements script.Host. A user who may only read can run only the read-only forms.
 func (h *scriptHost) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
-	spec := Lookup(arguments[0])
+	spec := h.executor.lookupCommand(arguments[0])
 	return spec != nil, spec != nil && (!spec.IsWrite() || !h.isReadOnly)
 }
 

@@ -67,7 +67,7 @@ func registerCommand(spec *registry.Spec) error {
 	}
 	hash := hashName([]byte(spec.Name))
 	specs, specsByHash[hash] = append(specs, spec), append(specsByHash[hash], spec)
-	return nil
+	return checkMinClusterVersion(spec)
 }
 
 // executorFamily has the opcodes that belong to no command, or need the whole executor.

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // This file compiles and runs the commands that have a Spec.Run. Their payload is the name and the arguments.
@@ -55,8 +56,8 @@ func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
 	for index := range arguments {
 		p.serializeWord(c, &arguments[index], true)
 	}
-	spec, err := FindSpec(arguments)
-	if err != nil || spec.Run == nil { // The text of err has the client's arguments, which do not belong in a log.
+	spec, err := findSpecInVersion(arguments, formats.MaxCluster) // The proposer may have learned of a finalization first.
+	if err != nil || spec.Run == nil {                            // The text of err has the client's arguments, which do not belong in a log.
 		c.Fail("unknown command %.32q with %d arguments", arguments[:min(1, len(arguments))], len(arguments))
 		return
 	}
@@ -116,7 +117,7 @@ func (x *executor) Call(arguments [][]byte) (reply []byte) {
 
 // prepareCall parses a copy of arguments, and loads the command's keys.
 func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction, err error) {
-	spec, err := FindSpec(arguments)
+	spec, err := findSpecInVersion(arguments, x.getClusterVersion())
 	if err == nil {
 		err = x.checkCallable(spec)
 	}

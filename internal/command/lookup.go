@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // hashName ignores the letter case of name, which must not be empty.
@@ -14,29 +16,37 @@ func hashName(name []byte) uint8 {
 	return (name[0]|caseBit)*31 + (name[len(name)-1]|caseBit)*7 + uint8(len(name))
 }
 
-// Lookup returns the Spec of the command with this name in any letter case, or nil.
-func Lookup(name []byte) *registry.Spec {
+// Lookup returns the Spec of the command with this name in any letter case, or nil if the active cluster version has none.
+func Lookup(name []byte) *registry.Spec { return lookupInVersion(name, version.GetActive()) }
+
+func lookupInVersion(name []byte, clusterVersion formats.Cluster) *registry.Spec {
 	if len(name) == 0 {
 		return nil
 	}
 	for _, spec := range specsByHash[hashName(name)] {
-		if registry.IsKeyword(name, spec.Name) {
+		if registry.IsKeyword(name, spec.Name) && spec.MinClusterVersion <= clusterVersion {
 			return spec
 		}
 	}
 	return nil
 }
 
-// ListSpecs returns every command. The caller must not modify a Spec.
-func ListSpecs() []*registry.Spec { return slices.Clone(specs) }
+// ListSpecs returns every command of the active cluster version. The caller must not modify a Spec.
+func ListSpecs() []*registry.Spec {
+	return slices.DeleteFunc(slices.Clone(specs), func(spec *registry.Spec) bool { return spec.MinClusterVersion > version.GetActive() })
+}
 
 // FindSpec returns the Spec of arguments[0], or Redis's error for an unknown command or a wrong
 // argument count.
 func FindSpec(arguments [][]byte) (*registry.Spec, error) {
+	return findSpecInVersion(arguments, version.GetActive())
+}
+
+func findSpecInVersion(arguments [][]byte, clusterVersion formats.Cluster) (*registry.Spec, error) {
 	if len(arguments) == 0 {
 		return nil, errors.New("ERR empty command")
 	}
-	spec := Lookup(arguments[0])
+	spec := lookupInVersion(arguments[0], clusterVersion)
 	if spec == nil {
 		return nil, newUnknownCommandError(arguments)
 	}

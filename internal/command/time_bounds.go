@@ -6,13 +6,14 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
+// The versions of a proposal's payload that precede those of formats.Payload: an interval, followed by a compiled payload. The version also selects the
 // rules of execution, so that a log replays to the rows that other replicas already have from it.
 const (
-	timeBoundedPayloadVersion = 8
 	// thirdReleasePayloadVersion is that of release 482090b.
 	thirdReleasePayloadVersion = 7
 	// uncheckedPayloadVersion executes without evaluateSettlement and isBoundAhead.
@@ -35,7 +36,7 @@ const (
 
 func getKnownTimeBoundsFlags(payload []byte) uint8 {
 	return timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep |
-		codec.SelectFlag(codec.HasVersion(payload, timeBoundedPayloadVersion), timeBoundsFlagLowerEnd)
+		codec.SelectFlag(hasClusterVersion(payload), timeBoundsFlagLowerEnd)
 }
 
 // maxLowerEndLead is the error up to which the wall clock of an acceptor is not compensated.
@@ -70,15 +71,19 @@ func hasWitnessRule(payload []byte) bool {
 }
 
 func hasClockChecks(payload []byte) bool {
-	return codec.HasVersion(payload, timeBoundedPayloadVersion) || codec.HasVersion(payload, thirdReleasePayloadVersion)
+	return hasClusterVersion(payload) || codec.HasVersion(payload, thirdReleasePayloadVersion)
+}
+
+func hasClusterVersion(payload []byte) bool {
+	return len(payload) > 0 && formats.Payload.FindClusterVersion(payload[0]>>4) != 0
 }
 
 func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
-	version := uint8(timeBoundedPayloadVersion)
+	formatVersion := formats.Payload.SelectVersion(version.GetActive())
 	if c.IsDecoding() && hasTimeBounds(c.GetBytes()) {
-		version = c.GetBytes()[0] >> 4
+		formatVersion = c.GetBytes()[0] >> 4
 	}
-	flags := codec.VersionAndFlags(c, "payload", version,
+	flags := codec.VersionAndFlags(c, "payload", formatVersion,
 		codec.SelectFlag(timeBounds.unixOffset != 0, timeBoundsFlagUnixOffset)|codec.SelectFlag(timeBounds.hasPendingStep, timeBoundsFlagPendingStep))
 	timeBounds.hasPendingStep = flags&timeBoundsFlagPendingStep != 0
 	if flags&timeBoundsFlagUnixOffset != 0 {

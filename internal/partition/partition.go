@@ -22,6 +22,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/wal"
@@ -138,6 +139,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		DiskProof:          options.ProofFile.LoadProof(),
 		Random:             func() uint64 { return rand.Uint64() | 1 },
 		TimeSource:         timeSource{p},
+		GetClusterVersion:  version.GetActive,
 		GetSendBudget:      options.GetSendBudget,
 		HasSlowMessage:     options.HasSlowMessage,
 		IsClientCommand:    command.IsClientCommand,

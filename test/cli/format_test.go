@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -54,7 +55,7 @@ func raiseFileVersion(path string) func(d *deployment, directory string) {
 
 // Only an upgraded data directory has a clock file.
 func writeClockFileOfUnknownVersion(d *deployment, directory string) {
-	testutil.RequireNoError(d.t, diskfile.Write(vfs.Default, filepath.Join(directory, "clock"), unknownVersion, func(*codec.Coder) {}))
+	testutil.RequireNoError(d.t, diskfile.Write(vfs.Default, filepath.Join(directory, "clock"), formats.New("later clock file", unknownVersion, unknownVersion), func(*codec.Coder) {}))
 }
 
 func raisePebbleVersion(d *deployment, directory string) {

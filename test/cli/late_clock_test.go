@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,7 +22,7 @@ func TestUpgradeDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
 	defer func() { _ = image.Close() }()
 	testutil.RequireNoError(t, os.CopyFS(d.directory, image))
 	generation, clockTime, lag := uint64(2), time.Now().UnixNano(), 2*time.Hour
-	testutil.RequireNoError(t, diskfile.Write(vfs.Default, filepath.Join(d.directory, siteNames[0], "clock"), 1, func(c *codec.Coder) {
+	testutil.RequireNoError(t, diskfile.Write(vfs.Default, filepath.Join(d.directory, siteNames[0], "clock"), formats.LegacyClockFile, func(c *codec.Coder) {
 		codec.Unsigned(c, &generation)
 		codec.Signed(c, &clockTime, 0)
 		codec.Signed(c, &lag, 0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // Class says which layer implements a command.
@@ -47,6 +48,9 @@ type Spec struct {
 	KeyRange
 	// FindKeys, unless nil, returns the indexes of the keys among arguments, of which KeyRange then has only the first.
 	FindKeys func(arguments [][]byte) ([]int, error)
+
+	// MinClusterVersion is the cluster version that added the command, or zero for those of the first.
+	MinClusterVersion formats.Cluster
 
 	// Run executes a command of ClassRead or ClassWrite at a replica. It either writes one reply, or returns an error
 	// before it has modified a key, which replaces what it has written. arguments satisfy Arity, and must not be modified.

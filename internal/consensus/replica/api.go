@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // StateMachine is the deterministic executor that a replica orders commands for.
@@ -120,6 +121,8 @@ type Options struct {
 	DiskProof DiskProof
 	// Acknowledgements is called on the loop, before the reply to a write. It may be nil.
 	Acknowledgements AcknowledgementStore
+	// GetClusterVersion selects the formats of messages, records and checkpoints. Nil selects formats.MinCluster.
+	GetClusterVersion func() formats.Cluster
 	// TimeSource dates the checkpoints. It may be nil.
 	TimeSource TimeSource
 	// Random returns identifiers that no replica has used before. It must not return zero.

@@ -6,10 +6,11 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // Metadata of oldestCheckpointFormatVersion has no CheckpointSummary.
-const oldestCheckpointFormatVersion, checkpointFormatVersion = 1, 2
+const oldestCheckpointFormatVersion = 1
 
 // CheckpointSummary describes the rows of a checkpoint to a salvage, which may have neither a log nor a majority.
 type CheckpointSummary struct {
@@ -35,10 +36,7 @@ type checkpointMetadata struct {
 }
 
 func (f format) serializeCheckpointMetadata(c *codec.Coder, m *checkpointMetadata) {
-	codec.Unsigned(c, &m.formatVersion)
-	if m.formatVersion < oldestCheckpointFormatVersion || m.formatVersion > checkpointFormatVersion {
-		c.Fail("checkpoint metadata has format version %d; this binary reads versions %d to %d", m.formatVersion, oldestCheckpointFormatVersion, checkpointFormatVersion)
-	}
+	formats.CheckpointMetadata.SerializeVersion(c, &m.formatVersion)
 	if f.serializeOutcomeTables(c, &m.outcomes); m.formatVersion > oldestCheckpointFormatVersion {
 		codec.Optional(c, &m.summary.Ownership, slotmap.SerializeOwnership)
 		codec.Signed(c, &m.summary.CompleteTime, 0)
@@ -57,7 +55,7 @@ func DecodeCheckpointSummary(metadata []byte, siteCount int) (CheckpointSummary,
 func (r *Replica) encodeCheckpointMetadata() []byte {
 	for site := range r.peers {
 		if r.peers[site].header.latestEpoch != 0 {
-			r.checkpoints.formatVersion = checkpointFormatVersion
+			r.checkpoints.formatVersion = formats.CheckpointMetadata.SelectVersion(r.format.getClusterVersion())
 		}
 	}
 	if r.timeSource != nil && r.GetStaleness(r.now) > maxCurrentAge {

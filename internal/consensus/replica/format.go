@@ -6,12 +6,23 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // format codes the structures that messages and log records share, for a cluster of siteCount sites.
 type format struct {
 	siteCount int
 	proposals *proposalPool // for a decoder, or nil
+	// readClusterVersion is Options.GetClusterVersion.
+	readClusterVersion func() formats.Cluster
+}
+
+// getClusterVersion returns the cluster version whose formats an encoder writes.
+func (f format) getClusterVersion() formats.Cluster {
+	if f.readClusterVersion == nil {
+		return formats.MinCluster
+	}
+	return f.readClusterVersion()
 }
 
 // data is a set of runs of proposals and entries.

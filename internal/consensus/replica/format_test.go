@@ -10,10 +10,15 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // goldenVersions are the record format versions of the releases.
 var goldenVersions = []int{2, 3, recordFormatVersion}
+
+const oldestRecordFormatVersion = 2
+
+var recordFormatVersion = int(formats.LogRecord.SelectVersion(formats.MinCluster))
 
 func getGoldenPath(version int) string { return fmt.Sprintf("testdata/disk-version-%d.json", version) }
 

@@ -6,10 +6,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
-
-// messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 9
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -25,7 +23,7 @@ type Message struct {
 
 // Receive takes an element of another replica's Output.Messages, and keeps references into it. A malformed one has no effect.
 func (r *Replica) Receive(now Clock, from knowledge.Site, encoded []byte) error {
-	err := format{r.siteCount, &r.epochs.freeProposals}.decodeMessage(encoded, &r.message)
+	err := format{siteCount: r.siteCount, proposals: &r.epochs.freeProposals}.decodeMessage(encoded, &r.message)
 	if err == nil {
 		r.receiveMessage(now, from, &r.message)
 	}
@@ -45,7 +43,7 @@ func (f format) decodeMessage(encoded []byte, message *Message) error {
 }
 
 func (f format) serializeMessage(c *codec.Coder, message *Message) {
-	codec.Version(c, "replica message", messageFormatVersion)
+	formats.ReplicaMessage.Serialize(c, f.getClusterVersion())
 	f.serializeHeader(c, &message.header)
 	codec.Optional(c, &message.base, f.serializeBase)
 	codec.Slice(c, &message.configurations, f.serializeConfiguration)

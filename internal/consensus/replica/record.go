@@ -9,10 +9,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
-
-// Log records are written in recordFormatVersion, and read from oldestRecordFormatVersion on.
-const oldestRecordFormatVersion, recordFormatVersion = 2, 5
 
 // ErrIncompleteLog means that the log lacks a record that the replica had not released.
 var ErrIncompleteLog = errors.New("the log is incomplete")
@@ -49,7 +47,7 @@ type epochMetadata struct {
 func (r *Replica) encodeRecord() {
 	stored, newBytes := r.collectUnstoredData()
 	r.continueRewrite(&stored, newBytes)
-	built := record{formatVersion: recordFormatVersion, version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored}
+	built := record{formatVersion: formats.LogRecord.SelectVersion(r.format.getClusterVersion()), version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored}
 	for site := range r.peers {
 		built.observedVersions[site] = r.peers[site].observedVersions
 	}
@@ -152,10 +150,7 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 }
 
 func (f format) serializeRecord(c *codec.Coder, coded *record) {
-	codec.Unsigned(c, &coded.formatVersion)
-	if coded.formatVersion < oldestRecordFormatVersion || coded.formatVersion > recordFormatVersion {
-		c.Fail("replica log record has format version %d; this binary reads versions %d to %d", coded.formatVersion, oldestRecordFormatVersion, recordFormatVersion)
-	}
+	formats.LogRecord.SerializeVersion(c, &coded.formatVersion)
 	codec.Unsigned(c, &coded.version)
 	codec.Slice(c, &coded.observedVersions, func(c *codec.Coder, observedVersions *[]observedVersion) {
 		codec.Slice(c, observedVersions, func(c *codec.Coder, seen *observedVersion) {

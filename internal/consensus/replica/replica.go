@@ -98,7 +98,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		observeConcurrent:  options.ObserveConcurrent,
 		observeNewBoot:     options.ObserveNewBoot,
 		shouldDelayScans:   options.ShouldDelayScans,
-		format:             format{siteCount: options.SiteCount},
+		format:             format{siteCount: options.SiteCount, readClusterVersion: options.GetClusterVersion},
 		now:                now,
 		identity:           identity{member: member},
 		peers:              make([]peer, options.SiteCount),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // snapshotDelay is how long a replica that makes no progress behind its peers tries the log and a seal before
@@ -102,7 +103,7 @@ func (r *Replica) restoreProposal(p *proposal) {
 
 func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	position := checkpoint.Position
-	metadata := checkpointMetadata{formatVersion: checkpointFormatVersion}
+	metadata := checkpointMetadata{formatVersion: formats.CheckpointMetadata.SelectVersion(r.format.getClusterVersion())}
 	if position.IsBefore(genesis) {
 		position = genesis
 	} else if err := decodeInto(checkpoint.Metadata, &metadata, r.format.serializeCheckpointMetadata); err != nil {

@@ -7,9 +7,9 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
-
-const messageVersion = 5
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
 type token uint64
@@ -71,7 +71,7 @@ type header struct {
 }
 
 func serializeHeader(c *codec.Coder, h *header) {
-	codec.Version(c, "router message", messageVersion)
+	formats.RouterMessage.Serialize(c, version.GetActive())
 	codec.Fixed(c, &h.senderToken)
 	codec.Fixed(c, &h.receiverToken)
 	codec.Unsigned(c, &h.sequence)

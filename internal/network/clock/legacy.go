@@ -11,9 +11,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
-
-const legacyFileVersion = 1
 
 // serializeLegacyFile serializes the clock file of release 358d835. Its last field bounds how late that release's clock was.
 func serializeLegacyFile(c *codec.Coder, delay *time.Duration) {
@@ -26,7 +25,7 @@ func serializeLegacyFile(c *codec.Coder, delay *time.Duration) {
 // damaged file. It must precede Run and the transport's Serve.
 func (m *Monitor) LoadLegacyDelay(fileSystem vfs.FS, path string, logger *slog.Logger) error {
 	var delay time.Duration
-	err := readOptionalFile(fileSystem, path, legacyFileVersion, logger, func(c *codec.Coder) { serializeLegacyFile(c, &delay) })
+	err := readOptionalFile(fileSystem, path, formats.LegacyClockFile, logger, func(c *codec.Coder) { serializeLegacyFile(c, &delay) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.legacyDelay = delay.Truncate(time.Millisecond)
@@ -43,7 +42,7 @@ func (m *Monitor) SaveLegacyDelay(ctx context.Context, fileSystem vfs.FS, path s
 		case <-m.legacyDelayRaised:
 		}
 		delay := m.ReadInterval().LegacyDelay
-		if err := diskfile.Write(fileSystem, path, legacyFileVersion, func(c *codec.Coder) { serializeLegacyFile(c, &delay) }); err != nil {
+		if err := diskfile.Write(fileSystem, path, formats.LegacyClockFile, func(c *codec.Coder) { serializeLegacyFile(c, &delay) }); err != nil {
 			return fmt.Errorf("saving the clock file: %w", err)
 		}
 	}

@@ -6,9 +6,9 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
-
-const probeVersion = 6
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -53,7 +53,7 @@ type probe struct {
 }
 
 func serializeProbe(c *codec.Coder, p *probe) {
-	codec.Version(c, "probe", probeVersion)
+	formats.Probe.Serialize(c, version.GetActive())
 	codec.Fixed(c, &p.boot)
 	codec.Signed(c, &p.sendTime.monotonic, 0)
 	codec.Signed(c, &p.sendTime.wall, 0)

@@ -9,9 +9,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
-
-const stepFileVersion = 1
 
 // ReportStep returns this node's present view.
 func (m *Monitor) ReportStep() StepReport {
@@ -86,7 +85,7 @@ func (s *stepState) getDurableState() stepState {
 // LoadStepState reads the file of SaveStepState, if that exists. The peers supply the content of a damaged one.
 // It must follow LoadStartBound, and precede SetHoldoverStore.
 func (m *Monitor) LoadStepState(fileSystem vfs.FS, path string, logger *slog.Logger) error {
-	err := readOptionalFile(fileSystem, path, stepFileVersion, logger, func(c *codec.Coder) { serializeStepState(c, &m.savedSteps) })
+	err := readOptionalFile(fileSystem, path, formats.ClockStepsFile, logger, func(c *codec.Coder) { serializeStepState(c, &m.savedSteps) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.stepState = m.savedSteps
@@ -105,7 +104,7 @@ func (m *Monitor) SaveStepState(fileSystem vfs.FS, path string) error {
 	if state.acceptance == saved.acceptance && state.compensation == saved.compensation && (state.pendingStep == 0) == (saved.pendingStep == 0) {
 		return nil
 	}
-	if err := diskfile.Write(fileSystem, path, stepFileVersion, func(c *codec.Coder) { serializeStepState(c, &state) }); err != nil {
+	if err := diskfile.Write(fileSystem, path, formats.ClockStepsFile, func(c *codec.Coder) { serializeStepState(c, &state) }); err != nil {
 		return fmt.Errorf("saving the clock steps: %w", err)
 	}
 	m.savedSteps = state

@@ -19,7 +19,9 @@ type Coder struct {
 	// offset is the bytes of buffer that a decoder has consumed.
 	offset     int
 	isDecoding bool
-	err        error
+	// ClusterVersion is the one that introduced the format version of the coded structure. It selects optional fields.
+	ClusterVersion uint8
+	err            error
 }
 
 // NewEncoder returns a Coder that appends to buffer.

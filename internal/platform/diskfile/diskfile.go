@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 var (
@@ -30,8 +32,9 @@ var ChecksumTable = crc32.MakeTable(crc32.Castagnoli)
 const headerSize = 5
 
 // Write replaces the file at path, atomically and durably, with the encoding that code produces.
-func Write(fileSystem vfs.FS, path string, version uint8, code func(*codec.Coder)) error {
-	encoder := codec.NewEncoder([]byte{0, 0, 0, 0, version})
+func Write(fileSystem vfs.FS, path string, format *formats.Format, code func(*codec.Coder)) error {
+	encoder := codec.NewEncoder(make([]byte, headerSize-1))
+	format.Serialize(encoder, version.GetActive())
 	code(encoder)
 	content := encoder.GetBytes()
 	binary.LittleEndian.PutUint32(content, crc32.Checksum(content[4:], ChecksumTable))
@@ -59,7 +62,7 @@ func Replace(fileSystem vfs.FS, path string, content []byte) error {
 }
 
 // Read decodes a file that Write produced, and reports whether the file exists.
-func Read(fileSystem vfs.FS, path string, version uint8, code func(*codec.Coder)) (exists bool, err error) {
+func Read(fileSystem vfs.FS, path string, format *formats.Format, code func(*codec.Coder)) (exists bool, err error) {
 	file, err := fileSystem.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -74,10 +77,11 @@ func Read(fileSystem vfs.FS, path string, version uint8, code func(*codec.Coder)
 	if len(content) < headerSize || binary.LittleEndian.Uint32(content) != crc32.Checksum(content[4:], ChecksumTable) {
 		return true, fmt.Errorf("%w: %s has an invalid checksum", ErrDamaged, path)
 	}
-	if content[4] != version {
-		return true, fmt.Errorf("%w: %s has version %d; this binary reads version %d", ErrVersion, path, content[4], version)
+	if !format.IsReadable(content[4]) {
+		return true, fmt.Errorf("%w: %s has version %d; %s", ErrVersion, path, content[4], format.DescribeReadable())
 	}
-	decoder := codec.NewDecoder(content[headerSize:])
+	decoder := codec.NewDecoder(content[headerSize-1:])
+	format.Serialize(decoder, version.GetActive())
 	code(decoder)
 	if err := decoder.Finish(); err != nil {
 		return true, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)

@@ -1,31 +1,26 @@
-// Package version identifies the running binary.
+// Package version identifies the running binary and its active cluster version.
 package version
 
 import (
 	"fmt"
 	"runtime/debug"
+
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // Release is the semantic version of this source tree.
 const Release = "0.4.0"
 
-// A cluster version names the wire formats, disk formats and commands that the nodes of a cluster share.
-const (
-	minClusterVersion = 1
-	maxClusterVersion = 1
-)
-
 // Build describes a binary.
 type Build struct {
 	Release string `json:"release"`
 	// Commit ends in "-modified" if the work tree had changes, and is "unknown" for a build outside a repository.
-	Commit            string `json:"commit"`
-	MinClusterVersion int    `json:"min_cluster_version"`
-	MaxClusterVersion int    `json:"max_cluster_version"`
+	Commit string `json:"commit"`
+	Range
 }
 
 // Current describes the running binary.
-var Current = Build{Release, readCommit(), minClusterVersion, maxClusterVersion}
+var Current = Build{Release, readCommit(), Range{formats.MinCluster, formats.MaxCluster}}
 
 func readCommit() string {
 	commit, suffix := "unknown", ""
@@ -42,5 +37,5 @@ func readCommit() string {
 }
 
 func (b Build) String() string {
-	return fmt.Sprintf("onetrip %s, commit %s, cluster versions %d to %d", b.Release, b.Commit, b.MinClusterVersion, b.MaxClusterVersion)
+	return fmt.Sprintf("onetrip %s, commit %s, %v", b.Release, b.Commit, b.Range)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -28,7 +29,6 @@ import (
 )
 
 const (
-	layoutFormatVersion = 2
 	// deletedName is the name of a store while it is deleted, so that no partial store is ever opened.
 	deletedName = "deleted"
 	storeFormat = "partition-%d"
@@ -217,7 +217,7 @@ func describeLayout(cluster *config.Cluster, self config.NodeID) string {
 func (d *Directory) checkLayout(expected string) error {
 	path := filepath.Join(d.Path, "layout")
 	var stored string
-	exists, err := diskfile.Read(d.GetFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &stored) })
+	exists, err := diskfile.Read(d.GetFileSystem(), path, formats.LayoutFile, func(c *codec.Coder) { codec.String(c, &stored) })
 	switch {
 	case errors.Is(err, diskfile.ErrDamaged):
 		d.Logger.Warn("rewriting a damaged layout file", "error", err)
@@ -228,7 +228,7 @@ func (d *Directory) checkLayout(expected string) error {
 	case exists:
 		return nil
 	}
-	return diskfile.Write(d.GetFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
+	return diskfile.Write(d.GetFileSystem(), path, formats.LayoutFile, func(c *codec.Coder) { codec.String(c, &expected) })
 }
 
 // Close follows the closing of all machines.

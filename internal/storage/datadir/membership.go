@@ -9,9 +9,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
-
-const membershipFormatVersion = 1
 
 func (d *Directory) getMembershipPath() string { return filepath.Join(d.Path, "membership") }
 
@@ -21,13 +20,13 @@ func (d *Directory) SaveMembership(saved *membership.Membership, acceptor paxos.
 	if err != nil {
 		return err
 	}
-	return diskfile.Write(d.GetFileSystem(), d.getMembershipPath(), membershipFormatVersion, serializeMembership(&encoded, &acceptor))
+	return diskfile.Write(d.GetFileSystem(), d.getMembershipPath(), formats.MembershipFile, serializeMembership(&encoded, &acceptor))
 }
 
 // LoadMembership returns nil if the file is missing or corrupted. The node then learns it from its peers.
 func (d *Directory) LoadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
 	var encoded []byte
-	exists, err := diskfile.Read(d.GetFileSystem(), d.getMembershipPath(), membershipFormatVersion, serializeMembership(&encoded, &acceptor))
+	exists, err := diskfile.Read(d.GetFileSystem(), d.getMembershipPath(), formats.MembershipFile, serializeMembership(&encoded, &acceptor))
 	if errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
 		d.Logger.Warn("ignoring a damaged membership file", "error", err)
 		return nil, paxos.Acceptor{}, nil

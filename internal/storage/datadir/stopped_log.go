@@ -9,13 +9,13 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // A stopped log is a file with the log records of a replica that a move has stopped. In the shared log they would
 // retain the other partitions' records for as long as the move is interrupted.
 
 const (
-	stoppedLogFormatVersion = 1
 	// unusedPartitionID is above every ID that a membership allocates.
 	unusedPartitionID placement.PartitionID = math.MaxUint16
 	// maxUnsyncedRestoreBytes bounds the records of a stopped log that another partition's sync can queue behind.
@@ -33,13 +33,13 @@ func serializeStoppedLog(records *[][]byte) func(*codec.Coder) {
 }
 
 func (d *Directory) writeStoppedLog(id placement.PartitionID, records [][]byte) error {
-	return diskfile.Write(d.GetFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
+	return diskfile.Write(d.GetFileSystem(), d.getStoppedLogPath(id), formats.StoppedLog, serializeStoppedLog(&records))
 }
 
 // ReadStoppedLog returns no records if the file is missing or damaged, and the replica is then a new incarnation. An
 // unreadable file may be intact, so it is an error unless CheckRedundancy succeeds.
 func (d *Directory) ReadStoppedLog(id placement.PartitionID) (records [][]byte, err error) {
-	_, err = diskfile.Read(d.GetFileSystem(), d.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
+	_, err = diskfile.Read(d.GetFileSystem(), d.getStoppedLogPath(id), formats.StoppedLog, serializeStoppedLog(&records))
 	if !errors.Is(err, diskfile.ErrDamaged) || errors.Is(err, diskfile.ErrUnreadable) && d.CheckRedundancy([]placement.PartitionID{id}) != nil {
 		return records, err
 	}

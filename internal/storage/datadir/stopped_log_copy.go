@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 )
 
@@ -18,8 +19,6 @@ import (
 // copied and an ID of its own. The membership that ends this fence names one ID, and only that copy is kept. So an incarnation
 // never runs twice, even if two machines have had one node's name.
 // The proof of a copy is kept apart until then, so that it does not verify a restored disk that lacks the marker.
-
-const copyMarkerFormatVersion = 1
 
 type copyMarker struct {
 	version membership.Version
@@ -37,11 +36,11 @@ func (d *Directory) getCopyMarkerPath(id placement.PartitionID) string {
 
 func (d *Directory) writeCopyMarker(assignment *membership.Partition) error {
 	marker := copyMarker{assignment.MinimumVersion, membership.LogCopyID(rand.Uint64() | 1)}
-	return diskfile.Write(d.GetFileSystem(), d.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.serializeFields)
+	return diskfile.Write(d.GetFileSystem(), d.getCopyMarkerPath(assignment.ID), formats.CopyMarker, marker.serializeFields)
 }
 
 func (d *Directory) readCopyMarker(id placement.PartitionID) (marker copyMarker, exists bool, err error) {
-	exists, err = diskfile.Read(d.GetFileSystem(), d.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.serializeFields)
+	exists, err = diskfile.Read(d.GetFileSystem(), d.getCopyMarkerPath(id), formats.CopyMarker, marker.serializeFields)
 	return marker, exists, err
 }
 

@@ -13,15 +13,13 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // This file keeps a node's [[node]] entry in its data directory. The file of a reconfiguration lacks the nodes that it
 // removes, and those must be able to restart while they hold replicas.
 
-const (
-	entryFormatVersion = 1
-	entryFileName      = "entry"
-)
+const entryFileName = "entry"
 
 // storedEntry is the entry with which a node last started.
 type storedEntry struct {
@@ -42,7 +40,7 @@ func (e *storedEntry) serializeFields(c *codec.Coder) {
 
 // loadEntry returns the zero entry if directory has none.
 func loadEntry(fileSystem vfs.FS, directory string) (entry storedEntry, err error) {
-	_, err = diskfile.Read(fileSystem, filepath.Join(directory, entryFileName), entryFormatVersion, entry.serializeFields)
+	_, err = diskfile.Read(fileSystem, filepath.Join(directory, entryFileName), formats.EntryFile, entry.serializeFields)
 	return entry, err
 }
 
@@ -52,7 +50,7 @@ func saveEntry(fileSystem vfs.FS, cluster *config.Cluster, self config.NodeID) e
 	if stored, err := loadEntry(fileSystem, entry.DataDirectory); errors.Is(err, diskfile.ErrVersion) || err == nil && stored == entry {
 		return err
 	}
-	return diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), entryFormatVersion, entry.serializeFields)
+	return diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), formats.EntryFile, entry.serializeFields)
 }
 
 // FindEntry returns file and the ID of the named node in it. If file does not list that node, the result is a copy with its stored entry.

@@ -8,11 +8,10 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // A halt for wrong rows is in the replica's log, which a move separates from the store. So that store has a marker file too.
-
-const wrongRowsMarkerFormatVersion = 1
 
 func (d *Directory) getWrongRowsMarkerPath(id placement.PartitionID) string {
 	return filepath.Join(d.GetStoreDirectory(id), "wrong-rows")
@@ -20,7 +19,7 @@ func (d *Directory) getWrongRowsMarkerPath(id placement.PartitionID) string {
 
 // MarkWrongRows durably records that the rows of a partition's store differ from those of the other replicas.
 func (d *Directory) MarkWrongRows(id placement.PartitionID) error {
-	return diskfile.Write(d.GetFileSystem(), d.getWrongRowsMarkerPath(id), wrongRowsMarkerFormatVersion, func(*codec.Coder) {})
+	return diskfile.Write(d.GetFileSystem(), d.getWrongRowsMarkerPath(id), formats.WrongRowsMarker, func(*codec.Coder) {})
 }
 
 // QuarantineWrongRows quarantines a marked store, which must be closed, if the shared log no longer has the records that halt it.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 )
-
-const headerVersion = 2
 
 // header describes the rows of a store or a snapshot. It is written atomically with them.
 type header struct {
@@ -17,7 +17,7 @@ type header struct {
 }
 
 func (h *header) serializeFields(c *codec.Coder) {
-	codec.Version(c, "checkpoint header", headerVersion)
+	formats.CheckpointHeader.Serialize(c, clusterversion.GetActive())
 	codec.Unsigned(c, &h.Position.Epoch)
 	codec.Signed(c, &h.Position.Timestamp, 0)
 	codec.Signed(c, &h.keyCount, 0)

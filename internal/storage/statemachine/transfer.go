@@ -10,6 +10,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -17,7 +19,6 @@ import (
 // empty frame. A frame is its length, a CRC-32C of every payload so far, and its payload.
 const (
 	streamMagic     = "onetrip-snapshot"
-	streamVersion   = 2
 	frameHeaderSize = 8
 	targetFrameSize = 256 << 10
 	maxFrameSize    = 256 << 20
@@ -94,7 +95,7 @@ func (w *frameWriter) writeBatches(batches []changeBatch) {
 // of each frame of rows. Changes are not throttled, because the transfer must keep up with them.
 func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) error {
 	writer := frameWriter{output: output}
-	writer.writeBytes(append([]byte(streamMagic), streamVersion))
+	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(clusterversion.GetActive())))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
 	s.Scan(nil, nil, func(key, value []byte) bool {
 		if len(frame) == frameHeaderSize {
@@ -158,8 +159,8 @@ func (r *frameReader) readHeader(options Options) (header, error) {
 	if !bytes.HasPrefix(prefix, []byte(streamMagic)) {
 		return header{}, fmt.Errorf("%w: it does not start with %q", ErrInvalidSnapshot, streamMagic)
 	}
-	if version := prefix[len(streamMagic)]; version != streamVersion {
-		return header{}, fmt.Errorf("%w: stream has version %d; this binary reads version %d", store.ErrVersion, version, streamVersion)
+	if version := prefix[len(streamMagic)]; !formats.SnapshotStream.IsReadable(version) {
+		return header{}, fmt.Errorf("%w: stream has version %d; %s", store.ErrVersion, version, formats.SnapshotStream.DescribeReadable())
 	}
 	payload, err := r.readFrame()
 	if err != nil {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
 
 const (
-	formatVersion    = 1
 	stateFileName    = "STATE"
 	generationPrefix = "generation-"
 )
@@ -126,7 +126,7 @@ func (s *pebbleStore) loadState() error {
 	if err := s.checkDamageFile(); err != nil {
 		return err
 	}
-	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formatVersion, s.state.serializeFields)
+	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formats.StoreState, s.state.serializeFields)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *pebbleStore) loadState() error {
 }
 
 func (s *pebbleStore) writeState(state directoryState) error {
-	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formatVersion, state.serializeFields)
+	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formats.StoreState, state.serializeFields)
 	if err == nil {
 		s.state = state
 	}

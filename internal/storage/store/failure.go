@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
@@ -66,13 +67,13 @@ func (s *pebbleStore) recordDamage(err error) error {
 		return err
 	}
 	cause := err.Error()
-	writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formats.DamageMarker, func(c *codec.Coder) { codec.String(c, &cause) })
 	return errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
 }
 
 func (s *pebbleStore) checkDamageFile() error {
 	var cause string
-	exists, err := diskfile.Read(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	exists, err := diskfile.Read(s.options.FileSystem, s.getPath(damageFileName), formats.DamageMarker, func(c *codec.Coder) { codec.String(c, &cause) })
 	if exists && err == nil {
 		return fmt.Errorf("%w: %s", ErrDamaged, cause)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -134,7 +135,7 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 			t.Errorf("second Open returned %v", err)
 		}
 	}))
-	testutil.RequireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, formatVersion+1, func(*codec.Coder) {}))
+	testutil.RequireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, formats.New("later state", 99, 99), func(*codec.Coder) {}))
 	if err := runUntilFailure(disk, nil); !errors.Is(err, ErrVersion) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v, expected ErrVersion", err)
 	}

@@ -12,16 +12,17 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The manifest is the rows of kind rowformat.RowTokenManifest. Integers in its keys are big-endian.
 //
 //	key after the kind                          value
-//	segment number                              formatVersion, segmentState
+//	segment number                              format version, segmentState
 //	segment number, run sequence, chunk index   up to maxChunkSize bytes of a run in memory
 const (
-	formatVersion  = 1
 	segmentKeySize = 1 + 8
 	maxChunkSize   = 4000
 )
@@ -46,7 +47,7 @@ func (s *segment) buildKey() []byte {
 }
 
 func (s *segment) buildWrite() Write {
-	encoder := codec.NewEncoder([]byte{formatVersion})
+	encoder := codec.NewEncoder([]byte{formats.TokenManifest.SelectVersion(version.GetActive())})
 	s.serializeFields(encoder)
 	return Write{Key: string(s.buildKey()), Value: encoder.GetBytes()}
 }
@@ -99,8 +100,8 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 			last.data, t.lastSequence = append(last.data, value...), max(t.lastSequence, sequence)
 			return true
 		}
-		if value[0] != formatVersion {
-			err = fmt.Errorf("%w: the token table has version %d; this binary reads version %d", diskfile.ErrVersion, value[0], formatVersion)
+		if !formats.TokenManifest.IsReadable(value[0]) {
+			err = fmt.Errorf("%w: the token table has version %d; %s", diskfile.ErrVersion, value[0], formats.TokenManifest.DescribeReadable())
 			return false
 		}
 		s = t.newSegment(binary.BigEndian.Uint64(key[1:]))

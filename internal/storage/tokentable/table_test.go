@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -160,7 +161,7 @@ func TestScanHoldsOneLargeRecordAtATime(t *testing.T) {
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	_, err := Open(vfs.NewMem(), "", math.MaxInt64, func(from, _ []byte, visit func(key, value []byte) bool) error {
-		visit(binary.BigEndian.AppendUint64(from, 1), []byte{formatVersion + 1})
+		visit(binary.BigEndian.AppendUint64(from, 1), []byte{formats.TokenManifest.SelectVersion(formats.MaxCluster) + 1})
 		return nil
 	})
 	testutil.RequireError(t, err, "unsupported format version: the token table has version 2")

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	formatVersion = 1
 
 	// sectorSize is the unit that a disk writes atomically. Each sector has its own checksum, so a
 	// torn write, which leaves whole old sectors, differs from corruption, which leaves invalid ones.

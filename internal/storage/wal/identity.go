@@ -9,14 +9,14 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // The identity file has the diskfile.Identity of each segment file, so a copy of the log contradicts it. The log works
 // the same either way. A log without the file, as of release 482090b or earlier, counts as an original.
 
 const (
-	identityName          = "IDENTITY"
-	identityFormatVersion = 1
+	identityName = "IDENTITY"
 )
 
 // IdentityReader is implemented by an Options.FileSystem whose files have identities.
@@ -64,12 +64,12 @@ func (l *Log) SetCopy(isCopy bool) error {
 }
 
 func (l *Log) writeIdentities() error {
-	return diskfile.Write(l.options.FileSystem, l.getPath(identityName), identityFormatVersion, l.identities.serializeFields)
+	return diskfile.Write(l.options.FileSystem, l.getPath(identityName), formats.LogIdentity, l.identities.serializeFields)
 }
 
 // loadIdentities takes a corrupted file for that of a copy, since it may have said so.
 func (l *Log) loadIdentities() error {
-	_, err := diskfile.Read(l.options.FileSystem, l.getPath(identityName), identityFormatVersion, l.identities.serializeFields)
+	_, err := diskfile.Read(l.options.FileSystem, l.getPath(identityName), formats.LogIdentity, l.identities.serializeFields)
 	if errors.Is(err, ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
 		l.identities.segments = nil
 		return l.SetCopy(true)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // recovery is the state of Open's pass over the segments.
@@ -97,7 +98,7 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 func (l *Log) loadManifest() (manifest, error) {
 	fileSystem := l.options.FileSystem
 	listed := manifest{firstNumber: 1, nextOffset: 1}
-	exists, err := diskfile.Read(fileSystem, l.getPath(manifestName), formatVersion, listed.serializeFields)
+	exists, err := diskfile.Read(fileSystem, l.getPath(manifestName), formats.LogManifest, listed.serializeFields)
 	if err != nil {
 		return listed, err
 	}

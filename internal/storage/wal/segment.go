@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 const (
@@ -136,5 +137,5 @@ func (m *manifest) serializeFields(c *codec.Coder) {
 }
 
 func (l *Log) writeManifest(m manifest) error {
-	return diskfile.Write(l.options.FileSystem, l.getPath(manifestName), formatVersion, m.serializeFields)
+	return diskfile.Write(l.options.FileSystem, l.getPath(manifestName), formats.LogManifest, m.serializeFields)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -200,7 +201,7 @@ func TestUnknownVersionIsNotDamage(t *testing.T) {
 	disk := disktest.New(1)
 	l, _ := requireLog(t, disk)
 	testutil.RequireNoError(t, l.Close())
-	testutil.RequireNoError(t, diskfile.Write(disk, l.getPath(manifestName), formatVersion+1, func(*codec.Coder) {}))
+	testutil.RequireNoError(t, diskfile.Write(disk, l.getPath(manifestName), formats.New("later manifest", 99, 99), func(*codec.Coder) {}))
 	if _, _, err := openLog(testDirectory, buildOptions(disk)); !errors.Is(err, ErrVersion) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v, expected ErrVersion", err)
 	}

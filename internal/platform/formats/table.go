@@ -1,0 +1,41 @@
+package formats
+
+// A binary supports its own cluster version and the one before.
+const (
+	MaxCluster Cluster = 1
+	MinCluster         = max(MaxCluster-1, FirstCluster)
+)
+
+// The table of formats. The first number is the oldest format version that this binary reads. Number n after it is the
+// one that cluster version n writes, and the last also applies to later cluster versions. See docs/adding-a-format.md.
+var (
+	// Between nodes.
+	ReplicaMessage = New("replica message", 9, 9)
+	RouterMessage  = New("router message", 5, 5)
+	Probe          = New("probe", 6, 6)
+	SnapshotStream = New("snapshot stream", 2, 2)
+
+	// Payload also selects the commands, the rules of execution and the row formats of a proposal.
+	Payload = New("payload", 3, 8)
+
+	// In the log and the stores.
+	LogRecord          = New("replica log record", 2, 5)
+	LogManifest        = New("log manifest", 1, 1)
+	LogIdentity        = New("log identity", 1, 1)
+	StoreState         = New("store state", 1, 1)
+	DamageMarker       = New("damage marker", 1, 1)
+	TokenManifest      = New("token manifest", 1, 1)
+	CheckpointHeader   = New("checkpoint header", 2, 2)
+	CheckpointMetadata = New("checkpoint metadata", 1, 2)
+
+	// The other files of a data directory.
+	LayoutFile      = New("layout file", 2, 2)
+	EntryFile       = New("entry file", 1, 1)
+	MembershipFile  = New("membership file", 1, 1)
+	StoppedLog      = New("stopped log", 1, 1)
+	CopyMarker      = New("copy marker", 1, 1)
+	WrongRowsMarker = New("wrong-rows marker", 1, 1)
+	LegacyClockFile = New("clock file", 1, 1)
+	TimeBoundFile   = New("time-bound file", 1, 1)
+	ClockStepsFile  = New("clock-steps file", 1, 1)
+)
