@@ -10,3 +10,30 @@ idle cores for a flush, a compaction or a garbage collection, all nodes share on
 2. At that load, does a real power loss at one, two and all seven sites lose an acknowledged write, and how long do writes elsewhere take?
 
 The smallest cluster for that has seven machines of 4 cores, and one for the generator, with no delay to any site, so that one checker sees every call.
+
+## The run at 018be8af
+
+Shared virtual machines, ring7's delays in the network, `scripts/hosts.py` with a cache of 3 GiB and tokens kept for 120 s. One run of each case.
+
+**They do not carry it.** From second 240 to 330 they answered 26,400 writes/s at 2.48 / 7.24 floors, and refused the rest. Every check passed.
+
+| Over the 330 s | tokyo | mumbai | singapore | canada | milan | ireland | oregon |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Stolen by other guests, % | 1 | 11 | 7 | 13 | 22 | 68 | 29 |
+| Idle, % | 54 | 33 | 40 | 33 | 29 | 6 | 27 |
+| Cores that the node used | 1.2 | 1.6 | 1.5 | 1.6 | 1.3 | 0.9 | 1.4 |
+
+No thread or device was saturated on the five voters. Three other things limited the cluster:
+
+- **Stalls of any voter reach most writes.** About 65% of the writes conflict, on a show's counters, and so wait for every live site's close.
+  The planner measured stalls of up to 122 ms. It never left out oregon, since only five sites voted.
+- **A replica that fell behind never returned.** Milan and ireland dropped out in the first seconds of the preload. Milan's snapshot took 192 s, and it was
+  still no voter four minutes later. Ireland's failed when its source had no more disk for unsent changes; these disks had 8 GiB.
+- **Commands were refused at every site while processors idled.**
+
+The second case had a million keys, one share, and a real loss of unsynced writes: at one site for 15 s, at two for 15 s, and at all seven for 5 s.
+**No acknowledged write was lost, and no answer was wrong,** in 5 million writes. Six digests were equal; ireland was too far behind to compare.
+Writes resumed about 8 s after the last restart. Writes elsewhere took up to 2.4 s around the first loss, but up to 1.5 s without a fault, so these machines say nothing about the 400 ms.
+A power loss here does not reboot the kernel, so the rule for rebooted nodes did not apply.
+
+My guess had been CPU. Less of it will help, but the cluster must also tolerate several slow machines at once.
