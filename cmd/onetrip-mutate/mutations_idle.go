@@ -12,6 +12,6 @@ var idleMutations = []mutation{
 		"Load() == c.lastReplyAge", "Load() >= c.lastReplyAge",
 		"frontend/server.TestConnectionWithRequestSinceScanIsNotReplaced"},
 	{"idle: a transaction does not protect its connection", "frontend/server/idle.go",
-		"case client.hasTransaction.Load():", "case false:",
+		"case client.hasTransaction.Load() ||", "case false ||",
 		"frontend/server.TestNewConnectionReplacesLongestIdleOne"},
 }

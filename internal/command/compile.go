@@ -151,7 +151,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if err != nil {
 		return Operation{}, err
 	}
-	if !hasToken && isScriptCommand(spec) {
+	if useChannelAsKey(&parsed); !hasToken && isScriptCommand(spec) {
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
 	}
 	instructions := acquireInstructions(&parsed)

@@ -117,6 +117,9 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		}
 		compiled.watches = append(compiled.watches, watch.Key, bytes.TrimSuffix(marker, []byte(registry.LineEnd)))
 	}
+	if err := compiled.finishChannels(); err != nil {
+		return Operation{}, err
+	}
 	if t.hasSecondToken {
 		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
 	}

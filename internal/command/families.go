@@ -28,7 +28,7 @@ var (
 func init() {
 	families := []registry.Family{
 		bytestring.Family, counter.Family, keyspace.Family, expiry.Family, token.Family, transaction.Family, connection.Family,
-		scanFamily, callFamily, newScriptFamily(), executorFamily,
+		scanFamily, callFamily, newScriptFamily(), newPubSubFamily(), executorFamily,
 	}
 	var definitionCounts [registry.OpcodeCount]int
 	for _, family := range append(families, collectionFamilies...) {
@@ -59,7 +59,7 @@ func registerCommand(spec *registry.Spec) error {
 		return fmt.Errorf("command %q needs Run", spec.Name)
 	case spec.Run != nil && (!isReplicated || spec.Parse != nil):
 		return fmt.Errorf("command %q has Run, so it needs ClassRead or ClassWrite, and no Parse", spec.Name)
-	case isReplicated && !isScriptCommand(spec) && (spec.KeyStep == 0 || max(spec.FirstKey, spec.LastKey) >= max(spec.Arity, -spec.Arity)):
+	case isReplicated && needsKeys(spec) && (spec.KeyStep == 0 || max(spec.FirstKey, spec.LastKey) >= max(spec.Arity, -spec.Arity)):
 		return fmt.Errorf("command %q needs a KeyRange within its Arity of %d", spec.Name, spec.Arity)
 	}
 	if spec.Class == registry.ClassRead {

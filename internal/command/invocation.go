@@ -29,10 +29,14 @@ var (
 // parseInvocation is the registry.Parser of every command with a Spec.Run.
 func parseInvocation(spec *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
 	keys, err := appendKeys(nil, spec, arguments)
-	if err == nil && len(keys) == 0 && !isScriptCommand(spec) {
+	if err == nil && len(keys) == 0 && needsKeys(spec) {
 		err = fmt.Errorf("ERR '%s' needs at least one key", spec.Name)
 	}
 	return registry.Instruction{Opcode: registry.OpcodeInvoke, Words: keys, Invocation: &registry.Invocation{Spec: spec, Arguments: arguments}}, err
+}
+
+func needsKeys(spec *registry.Spec) bool {
+	return spec.Traits&(registry.TraitScript|registry.TraitPublishes) == 0
 }
 
 // serializeInvocation serializes the arguments, with the name in lower case. A decoder derives the keys from them.
@@ -66,6 +70,9 @@ func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
 		c.Fail("command %q has invalid keys", spec.Name)
 	}
 	i.Words, i.Invocation, p.hasInvocation = parsed.Words, parsed.Invocation, true
+	if !p.isTransaction {
+		useChannelAsKey(i)
+	}
 }
 
 func (x *executor) runInvocation(i *registry.Instruction) {

@@ -79,6 +79,7 @@ type encodedInstructions struct {
 	hasScript     bool
 	// counters has the hash of each counter for which hasUnlistedCounter holds.
 	counters []order.KeyHash
+	channels publishedChannels
 }
 
 // startTransaction prepares a program that is zero or was cleared for addInstruction.
@@ -91,6 +92,7 @@ func (p *program) addInstruction(i *registry.Instruction) {
 	p.added.encoded, p.added.count = encoder.GetBytes(), p.added.count+1
 	p.added.returnsValues, p.added.costClass = p.added.returnsValues || returnsValues(i), max(p.added.costClass, computeCostClass(i))
 	p.added.hasScript = p.added.hasScript || hasTrait(i, registry.TraitScript)
+	p.added.channels.addInstruction(i)
 	if hasUnlistedCounter(i) {
 		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
 	}
@@ -342,6 +344,7 @@ func (p *program) hashClientKeys() []order.KeyHash {
 func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) Operation {
 	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
 	keys = append(keys, p.added.counters...)
+	keys = append(keys, p.added.channels.hashes...)
 	for counter := range p.iterateUnlistedCounters() {
 		keys = append(keys, order.HashKey(counter))
 	}

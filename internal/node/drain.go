@@ -29,6 +29,8 @@ func (n *node) drainNode(ctx context.Context) {
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
 	time.Sleep(time.Until(start.Add(n.views.GetCluster().DrainDelay)))
 	n.runDrainStep(ctx, "answer the clients", server.TransactionDrainTimeout+drainStepTimeout, n.server.Drain)
+	n.pubSub.Close()
+	n.runDrainStep(ctx, "move the feeds", drainStepTimeout, n.feeds.WaitUntilIdle)
 	n.runDrainStep(ctx, "leave the partitions", drainStepTimeout, func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
 		return errors.Join(n.router.WaitUntilIdle(ctx), n.drainPartitions(ctx), n.router.WaitUntilIdle(ctx))

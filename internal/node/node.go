@@ -18,7 +18,10 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
+	"github.com/vurelia/onetrip/internal/cluster/slotowner"
 	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/frontend/feedsource"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/accesscontrol"
@@ -44,6 +47,8 @@ type node struct {
 	clockChecker    *clockcheck.Checker
 	router          *router.Router
 	server          *server.Server
+	feeds           *feedsource.Service
+	pubSub          *pubsub.Hub
 	storage         *datadir.Directory
 	vote            *agreement.StoredVote
 	metrics         *metrics.Registry
@@ -132,10 +137,15 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	}
 	n.setUpClockChecker(cluster)
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
+	n.feeds = feedsource.New(feedsource.Dependencies{
+		Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls, IsDraining: n.isDraining,
+		GetSlotOwners: func(ctx context.Context) (slotowner.Owners, error) { return n.slotOwners.GetSlotOwners(ctx) },
+	})
+	n.pubSub = pubsub.New(n.feeds, n.logger)
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.ServerTLS, Users: n.access.Users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
-		CountKeys: n.router.CountKeys, Waiters: &n.storage.Waiters,
+		CountKeys: n.router.CountKeys, Waiters: &n.storage.Waiters, PubSub: n.pubSub,
 	})
 	return nil
 }
@@ -143,6 +153,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener net.Listener, adminServer adminServer) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
+	context.AfterFunc(ctx, n.pubSub.Close)
 	n.transport.Handle(transport.ChannelReplica, n.replicas.ReceiveReplicaFrame)
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.calls.ServeCall(ctx, connection) })
 

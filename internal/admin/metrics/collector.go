@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -39,6 +40,7 @@ type Collector struct {
 	Reporter   *report.Reporter
 	Totals     *telemetry.Totals
 	Server     *server.Server
+	PubSub     *pubsub.Hub
 	Monitor    *clock.Monitor
 	// GetClockDoubt is that of report.Node.
 	GetClockDoubt func() string
@@ -99,6 +101,12 @@ func (c *Collector) collectOperations(s scrape) {
 	}
 	s.addGauge("onetrip_client_connections", "Open client connections.", float64(c.Server.GetConnectionCount()))
 	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(c.Server.GetConnectionLimit()))
+	subscriptions := c.PubSub.GetStatistics()
+	s.addGauge("onetrip_subscribers", "Connections with a subscription.", float64(subscriptions.SubscriberCount))
+	s.addCounter("onetrip_subscriber_messages_total", "Messages and notifications, once for each matching subscription.", subscriptions.DeliveredCount)
+	const disconnectionsHelp = "Subscribers that were disconnected for unread output, or for a gap in a feed."
+	s.addCounter("onetrip_subscriber_disconnections_total", disconnectionsHelp, c.Server.SlowSubscriberCount.Load(), "cause", "slow")
+	s.addCounter("onetrip_subscriber_disconnections_total", disconnectionsHelp, subscriptions.GapCount, "cause", "gap")
 }
 
 // collectReplicas reports sums over the node's replicas, or the worst value of any.

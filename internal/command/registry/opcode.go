@@ -40,6 +40,8 @@ const (
 	OpcodeTime
 	OpcodeListKeys   // Words: the pattern; Operand: the slots to scan
 	OpcodeSweepPages // Words: the key and the generation of a garbage row
+	OpcodeGetNotifications
+	OpcodeSetNotifications // Words: the flags
 	OpcodeCount
 )
 
@@ -76,6 +78,8 @@ const (
 	TraitStandalone
 	// TraitScript marks EVAL and its variants, which may have no keys.
 	TraitScript
+	// TraitPublishes marks a command whose first argument is a channel. It may have no keys.
+	TraitPublishes
 )
 
 // Definition describes an Opcode.

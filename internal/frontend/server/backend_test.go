@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // backendFunc adapts a function to Backend.
@@ -26,6 +27,7 @@ type memoryBackend struct {
 	mutex sync.Mutex
 	state *commandtest.State
 	now   order.Timestamp
+	feed  feed.Feed
 	// isRefused, if set, answers ShouldRefuse.
 	isRefused func(slot uint16) bool
 }
@@ -53,7 +55,10 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 		}
 	}
 	keys := slices.Concat(operation.Keys, command.DryRunWrite(state, b.now, operation.Payload).UndeclaredKeys)
-	reply, undeclared, _ := command.Execute(state, order.Position{Epoch: 1, Timestamp: b.now}, keys, operation.Payload, true)
+	position := order.Position{Epoch: 1, Timestamp: b.now}
+	b.feed.StartExecution(position)
+	defer b.feed.FinishExecution(position)
+	reply, undeclared, _ := command.Execute(eventState{state, &b.feed}, position, keys, operation.Payload, true)
 	if undeclared != nil {
 		panic(fmt.Sprintf("FindHiddenKeys missed the keys %v", undeclared))
 	}

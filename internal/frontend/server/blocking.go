@@ -106,16 +106,8 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 	for _, probe := range wait.Probes {
 		keys = append(keys, probe.Keys[0])
 	}
-	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.Type, func() { b.resumeReader(func() { b.isSignaled = true }) })
+	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.Type, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
 	return b
-}
-
-func (b *blockedCommand) resumeReader(updateLocked func()) {
-	p := b.connection.pipeline
-	p.mutex.Lock()
-	updateLocked()
-	p.mutex.Unlock()
-	p.readerWake.Signal()
 }
 
 // waitForClaim returns true once an attempt is likely to find a member. It returns false at the deadline, and after endIfAbandoned.
@@ -169,7 +161,7 @@ func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 func (b *blockedCommand) countMembers(probe command.Operation) int {
 	c := b.connection
 	var reply []byte // guarded by pipeline.mutex
-	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { b.resumeReader(func() { reply = result }) })
+	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { c.pipeline.resumeReader(func() { reply = result }) })
 	if !c.waitForBackend(func() bool { return reply != nil }) {
 		return 0
 	}

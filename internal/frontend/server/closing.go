@@ -25,6 +25,7 @@ const (
 func (c *connection) closeAfterReplies() {
 	c.flushDeferredReplies()
 	c.requests, c.transaction = nil, transaction{}
+	c.closeSubscriber()
 	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()
 	c.discardInput()

@@ -48,6 +48,7 @@ type connection struct {
 	// hasTransaction is set from the dispatch of WATCH or MULTI to that of their end.
 	hasTransaction   atomic.Bool
 	isWriterFinished atomic.Bool
+	isSubscribed     atomic.Bool
 	// inputMemory has the buffer of requests, and transaction.
 	inputMemory memoryAccount
 
@@ -60,6 +61,7 @@ type connection struct {
 	transaction     transaction
 	deferred        deferredReplies
 	unqueuedGuards  unqueuedGuards
+	subscriber      *subscriber // nil until the first SUBSCRIBE or UNSUBSCRIBE
 	arrivals        arrivalTracker
 	isQuitting      bool
 	hasReadTimedOut bool
@@ -189,6 +191,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.isQuitting = true
 	case err != nil:
 		c.rejectCommand(arguments, err)
+	case c.subscriber != nil && c.isRestrictedBySubscriptions(spec):
+		c.runRestrictedCommand(spec, arguments)
 	case c.transaction.isOpen && !isImmediateInTransaction(spec):
 		c.queueInTransaction(spec, arguments)
 	case spec.Class == registry.ClassCall:
@@ -197,6 +201,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.runTransactionCommand(spec, arguments)
 	case spec.Class == registry.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
+	case spec.Traits&registry.TraitPublishes != 0:
+		c.queueError(c.submitPublication(spec, arguments))
 	case spec.Class == registry.ClassPartitionRead && c.isShard:
 		c.queueError(errKeyspaceReadAtShard)
 	case spec.Class == registry.ClassQueuedOnly:

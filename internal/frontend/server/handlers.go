@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	connectioncommands "github.com/vurelia/onetrip/internal/command/connection"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/platform/integer"
@@ -40,6 +41,14 @@ var connectionHandlers = map[string]handler{
 	"select":    (*connection).handleSelect,
 	"time":      (*connection).handleTime,
 	"wait":      (*connection).handleWait,
+
+	"pubsub":       newSubcommandHandler("pubsub", pubSubSubcommands),
+	"subscribe":    newSubscribeHandler(pubsub.KindChannel),
+	"psubscribe":   newSubscribeHandler(pubsub.KindPattern),
+	"ssubscribe":   newSubscribeHandler(pubsub.KindShardChannel),
+	"unsubscribe":  newUnsubscribeHandler(pubsub.KindChannel),
+	"punsubscribe": newUnsubscribeHandler(pubsub.KindPattern),
+	"sunsubscribe": newUnsubscribeHandler(pubsub.KindShardChannel),
 }
 
 var errSyntax = errors.New("ERR syntax error")
@@ -105,6 +114,7 @@ func (c *connection) handleQuit([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleReset([][]byte) ([]byte, error) {
+	c.closeSubscriber()
 	c.transaction, c.unqueuedGuards = transaction{}, nil
 	updated := c.identity
 	updated.protocol, updated.name, updated.account = resp.RESP2, "", nil

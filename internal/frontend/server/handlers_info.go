@@ -10,12 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
+var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}, "set": {-4, (*connection).handleConfigSet}}
 
 func readHeapBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
@@ -103,6 +104,13 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 			fields = appendField(fields, name, parameter.value)
 			fieldCount++
 		}
+	}
+	if name, isMatch := matchParameter(arguments[2:], notificationParameter); isMatch {
+		value, err := c.runNotificationOperation(command.CompileNotificationRead(command.KindStaleRead))
+		if err != nil {
+			return nil, err
+		}
+		fields, fieldCount = appendField(fields, name, value), fieldCount+1
 	}
 	return append(c.identity.protocol.AppendMapHeader(nil, fieldCount), fields...), nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
@@ -32,6 +33,7 @@ func newTestOptions() Options {
 	return Options{
 		RequestTimeout: time.Hour,
 		WatchTimeout:   time.Hour,
+		PubSub:         pubsub.New(nil, nil),
 		Backend:        newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}
 }

@@ -59,7 +59,7 @@ func (q *idleQueue) clearCandidates() {
 
 // listIdleCandidates returns the connections without a first reply for stallThreshold, and then those without
 // a reply for ReadTimeout, the longest idle first. A client that
-// reconnects may continue a transaction without its WATCH. So connections in a transaction come last, and only
+// reconnects may continue a transaction without its WATCH. So connections in a transaction come last, with the subscribers, and only
 // those that exceed half of MaxConnectionCount.
 func (s *Server) listIdleCandidates() []idleCandidate {
 	var unused, stateless, inTransaction []idleCandidate
@@ -70,7 +70,7 @@ func (s *Server) listIdleCandidates() []idleCandidate {
 		case age == 0 && candidate.idleDuration >= stallThreshold && !client.hasTransaction.Load():
 			unused = append(unused, candidate)
 		case candidate.idleDuration < s.options.ReadTimeout:
-		case client.hasTransaction.Load():
+		case client.hasTransaction.Load() || client.isSubscribed.Load():
 			inTransaction = append(inTransaction, candidate)
 		default:
 			stateless = append(stateless, candidate)

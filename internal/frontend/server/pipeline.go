@@ -37,6 +37,7 @@ type pipeline struct {
 	answeredArrivalTime time.Time     // of the last request that was answered without a refusal
 	isInputClosed       bool          // no request will be appended
 	isAborted           bool          // no reply will be sent
+	hasDroppedPush      bool          // see appendPush
 	// multiSlotReads has the multiSlotKeys of every request. hasMultiSlotReads saves the lock while it is nil.
 	multiSlotReads    map[order.KeyHash]*request
 	hasMultiSlotReads atomic.Bool
@@ -69,6 +70,14 @@ func (p *pipeline) waitUntil(deadline time.Time, isReadyLocked func() bool) bool
 		p.readerWake.WaitUntil(p.reader, &p.mutex, deadline)
 	}
 	return !p.isAborted
+}
+
+// resumeReader changes a condition of waitUntil.
+func (p *pipeline) resumeReader(updateLocked func()) {
+	p.mutex.Lock()
+	updateLocked()
+	p.mutex.Unlock()
+	p.readerWake.Signal()
 }
 
 // canSubmitLocked reports whether the operations in flight are within their limits.

@@ -32,6 +32,8 @@ type request struct {
 	hasRecordedSize  bool          // in the replySizeTable, at its submission
 	hasCredit        bool          // of pipeline.credits
 	needsArrayHeader bool          // see command.Call
+	isPush           bool          // reply has the pushes of a subscriber
+	receiverCounts   receiverCounts
 
 	// Guarded by pipeline.mutex.
 	next          *request
@@ -110,6 +112,9 @@ func (r *request) countUnknownWrites() (count int) {
 
 // getReply returns the RESP2 reply of a complete request, for sending.
 func (r *request) getReply() []byte {
+	if r.receiverCounts != nil {
+		return r.receiverCounts.replaceCounts(r.reply)
+	}
 	if r.fanOut == nil {
 		return r.reply
 	}

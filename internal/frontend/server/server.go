@@ -23,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
@@ -66,6 +67,8 @@ type Options struct {
 	StoredLengths *rowformat.LengthTable
 	// Waiters is notified by this node's replicas. It defaults to a table that nothing notifies.
 	Waiters *waitqueue.Table
+	// PubSub holds the subscriptions. The caller closes it.
+	PubSub *pubsub.Hub
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.
@@ -96,6 +99,8 @@ type Options struct {
 type Server struct {
 	// Refusals counts the replies that were sent with an availability error.
 	Refusals RefusalCounts
+	// SlowSubscriberCount counts the subscribers that were disconnected for their unsent output.
+	SlowSubscriberCount atomic.Uint64
 	// commandCount counts the commands that the connections have dispatched.
 	commandCount atomic.Uint64
 

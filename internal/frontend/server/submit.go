@@ -104,7 +104,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 // queueOperations appends the request for operations to the pipeline.
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
 	r := c.startRequest()
-	r.arrivalTime = c.arrivals.arrivalTime
+	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if r.hasCredit = operations[0].CostClass != 0 && (!r.isRead || operations[0].HasScript); r.hasCredit {

@@ -46,7 +46,8 @@ type transaction struct {
 	commands    *command.Transaction
 	queuedBytes int
 	// commandCount is the number of +QUEUED replies.
-	commandCount int
+	commandCount   int
+	receiverCounts receiverCounts
 	// keyUses is nil unless the client is ioredis.
 	keyUses keyUses
 	// heldBytes is the memory of commands and of the watched keys.
@@ -194,7 +195,7 @@ func (c *connection) appendCommand(spec *registry.Spec, arguments [][]byte) erro
 	if err != nil {
 		return err
 	}
-	if t.keyUses != nil {
+	if c.countReceivers(spec, arguments); t.keyUses != nil {
 		addedBytes += t.keyUses.addCommand(spec, arguments)
 	}
 	return c.chargeTransaction(addedBytes)

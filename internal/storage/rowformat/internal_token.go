@@ -15,6 +15,8 @@ const (
 	InternalBatch = "batch:" // makes a row write take effect at most once
 	InternalJob   = "job:"   // holds the progress of a restore or an import
 	InternalPause = "pause"  // excludes the keys of its slot from the sweep
+	// InternalNotifications holds the value of notify-keyspace-events.
+	InternalNotifications = "notifications"
 )
 
 // JobSlot is the hash slot of every job row.

@@ -1,7 +1,7 @@
 """Checks redis-py with its default settings.
 
 Usage: python3 redis_py.py plain|cluster HOST PORT (commands | exec | failover ONCE|FCALL|TOKEN [REINITIALIZE_STEPS]
-    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order | scripts)
+    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order | scripts | pubsub REMOTE_PORT)
 PYTHONPATH must have examples/onetripexec.
 """
 
@@ -178,6 +178,17 @@ def check_scripts(client: Client, name: str) -> None:
         assert pipeline.execute() == [1]
 
 
+def check_pubsub(client: Client, publisher: redis.Redis, channel: str) -> None:
+    subscription = client.pubsub()  # type: ignore[no-untyped-call]
+    subscription.subscribe(channel)
+    subscription.psubscribe(f"__keyspace@0__:{channel}")
+    messages = subscription.listen()
+    assert [next(messages)["type"] for _ in range(2)] == ["subscribe", "psubscribe"]
+    assert client.publish(channel, "local") == 1
+    assert publisher.pipeline().publish(channel, "remote").set(channel, "held", px=1).execute() == [0, True]
+    assert [next(messages)["data"] for _ in range(5)] == [b"local", b"remote", b"set", b"expire", b"expired"]
+
+
 def main() -> None:
     mode, host, port, check_name, *arguments = sys.argv[1:]
     client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
@@ -190,6 +201,8 @@ def main() -> None:
         check_exec(client, f"redis-py-{mode}")
     elif check_name == "scripts":
         check_scripts(client, f"redis-py-{mode}")
+    elif check_name == "pubsub":
+        check_pubsub(client, redis.Redis(host=host, port=int(arguments[0])), f"redis-py-{mode}")
     elif check_name == "order":
         check_order(client)
     elif check_name in ("ONCE", "TOKEN"):

@@ -1,0 +1,216 @@
+package pubsub
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
+)
+
+const (
+	// retryInterval follows a failed call, and separates the checks for new partitions.
+	retryInterval = 100 * time.Millisecond
+	// lingerInterval is the least time for which a level outlives its last request, so that short subscriptions wait for no feed.
+	lingerInterval = 30 * time.Second
+)
+
+// feedLevel says which events a feed has.
+type feedLevel uint8
+
+const (
+	levelNone feedLevel = iota
+	levelMessages
+	// levelKeyEvents includes levelMessages.
+	levelKeyEvents
+	levelCount
+)
+
+// session is a period in which the node follows the feeds without a gap.
+type session struct {
+	hub    *Hub
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mutex  sync.Mutex
+	owners slotOwners
+	// ownersChanged is closed and replaced at each change of owners.
+	ownersChanged chan struct{}
+	// levels has an element for each running follower: the level that it will keep until requiredLevel falls.
+	levels map[slotmap.PartitionID]feedLevel
+	// requestedLevel is the highest argument of requireLevel since lowerLevel.
+	requiredLevel, requestedLevel feedLevel
+	hasSetting                    bool
+}
+
+func startSession(h *Hub, level feedLevel) *session {
+	s := &session{
+		hub: h, requiredLevel: level, levels: map[slotmap.PartitionID]feedLevel{},
+		owners: slotOwners{tables: map[slotmap.PartitionID]slotmap.Table{}}, ownersChanged: make(chan struct{}),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	h.goroutines.Go(s.maintainFollowers)
+	return s
+}
+
+func (s *session) maintainFollowers() {
+	for releaseTime := time.Now().Add(lingerInterval); ; {
+		s.startFollowers()
+		if timer.SleepFor(s.ctx, retryInterval) != nil {
+			return
+		}
+		if time.Now().After(releaseTime) {
+			releaseTime = time.Now().Add(lingerInterval)
+			s.hub.releaseUnusedLevel(s)
+		}
+	}
+}
+
+func (s *session) startFollowers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.hub.sources.ListPartitions() {
+		if _, isRunning := s.levels[id]; !isRunning {
+			s.levels[id] = levelNone
+			f := &follower{dispatcher: dispatcher{session: s}, partition: id}
+			s.hub.goroutines.Go(func() { s.removeFollower(id, f.followFeed()) })
+		}
+	}
+}
+
+// removeFollower ends the session if the partition owns a slot. Holding Hub.mutex keeps a subscription from being acknowledged in between.
+func (s *session) removeFollower(id slotmap.PartitionID, cause error) {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.levels, id)
+	delete(s.owners.tables, id)
+	if s.owners.ownsSlots(id) {
+		s.hub.endSessionLocked(s, fmt.Errorf("the feed of partition %d has ended: %w", id, cause))
+	}
+}
+
+// loadSetting runs once every feed is followed, so that no later change is missed.
+func (s *session) loadSetting() {
+	_ = timer.PollUntil(s.ctx, retryInterval, func() (bool, error) { // It fails only at the end of the session.
+		setting, err := s.hub.sources.ReadSetting(s.ctx)
+		if err == nil {
+			s.hub.ApplySetting(setting)
+			s.updateState(func() { s.hasSetting = true })
+		}
+		return err == nil, nil
+	})
+}
+
+// getReadyLevelLocked returns the level whose events the node receives from every partition.
+func (s *session) getReadyLevelLocked() feedLevel {
+	if !s.owners.isComplete() {
+		return levelNone
+	}
+	level := levelMessages
+	if s.hasSetting {
+		level = levelKeyEvents
+	}
+	for id := range s.owners.tables {
+		level = min(level, s.levels[id])
+	}
+	return level
+}
+
+// updateState calls updateLocked, and wakes the waiting subscribers if that raises the ready level.
+func (s *session) updateState(updateLocked func()) {
+	s.mutex.Lock()
+	previous := s.getReadyLevelLocked()
+	updateLocked()
+	isRaised := s.getReadyLevelLocked() > previous
+	s.mutex.Unlock()
+	if isRaised {
+		s.hub.wakeWaiters()
+	}
+}
+
+// requireLevel makes the followers provide level, and reports whether they all do.
+func (s *session) requireLevel(level feedLevel) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requiredLevel, s.requestedLevel = max(s.requiredLevel, level), max(s.requestedLevel, level)
+	return s.getReadyLevelLocked() >= level
+}
+
+// lowerLevel returns the new requiredLevel, which is at least usedLevel.
+func (s *session) lowerLevel(usedLevel feedLevel) feedLevel {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requiredLevel, s.requestedLevel = min(s.requiredLevel, max(usedLevel, s.requestedLevel)), levelNone
+	for id, level := range s.levels {
+		s.levels[id] = min(level, s.requiredLevel)
+	}
+	return s.requiredLevel
+}
+
+// confirmLevel records the level of a follower that is not changing its stream, and returns that of its next stream.
+func (s *session) confirmLevel(id slotmap.PartitionID, level feedLevel) (requiredLevel feedLevel) {
+	s.updateState(func() { s.levels[id], requiredLevel = min(level, s.requiredLevel), s.requiredLevel })
+	return requiredLevel
+}
+
+// applySlots takes a feed.FrameSlots. A partition that joins a running session must not have received a slot yet.
+func (s *session) applySlots(ctx context.Context, id slotmap.PartitionID, table slotmap.Table) error {
+	if s.tryApplySlots(id, table, false) {
+		return nil
+	}
+	current, err := s.hub.sources.ReadSlots(ctx)
+	if err != nil {
+		return err
+	}
+	if len(current.SelectOwner(id)) > 0 {
+		s.hub.endSession(s, fmt.Errorf("partition %d received slots before its feed was followed", id))
+	}
+	s.tryApplySlots(id, table, true)
+	return nil
+}
+
+func (s *session) tryApplySlots(id slotmap.PartitionID, table slotmap.Table, mayJoin bool) (isApplied bool) {
+	var err error
+	s.updateState(func() {
+		_, isFollowed := s.owners.tables[id]
+		wasComplete := s.owners.isComplete()
+		if isApplied = isFollowed || mayJoin || !wasComplete; !isApplied {
+			return
+		}
+		if err = s.owners.applyTable(id, table); !wasComplete && s.owners.isComplete() {
+			s.hub.goroutines.Go(s.loadSetting)
+		}
+		close(s.ownersChanged)
+		s.ownersChanged = make(chan struct{})
+	})
+	if err != nil {
+		s.hub.endSession(s, err)
+	}
+	return isApplied
+}
+
+// waitForSlots returns once the partition owns the slots of events. If ctx ends first, so does the session.
+func (s *session) waitForSlots(ctx context.Context, id slotmap.PartitionID, events []feed.Event) error {
+	for {
+		s.mutex.Lock()
+		for len(events) > 0 && (!s.owners.isComplete() || s.owners.slots[events[0].Slot].Owner == id) {
+			events = events[1:]
+		}
+		changed := s.ownersChanged
+		s.mutex.Unlock()
+		if len(events) == 0 {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			s.hub.endSession(s, fmt.Errorf("partition %d has an event of slot %d, which the feed of its former owner has not released", id, events[0].Slot))
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package pubsub
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+)
+
+// subscriptionOverheadBytes is about the memory of a subscription and its topic, without the name.
+const subscriptionOverheadBytes = 192
+
+// Client is the connection of a Subscriber. Any goroutine calls its methods, which must neither block nor call the Hub.
+type Client interface {
+	// SendPush copies a RESP2 array, which RESP3 sends as a push.
+	SendPush(array []byte)
+	// NotifyGap ends the connection, because it may miss a message.
+	NotifyGap()
+	// NotifyRetry follows a call of Subscribe that returned false.
+	NotifyRetry()
+}
+
+// Subscriber holds the subscriptions of one connection. One goroutine at a time calls its methods.
+type Subscriber struct {
+	hub           *Hub
+	client        Client
+	subscriptions [KindCount]map[string]*subscription
+	heldBytes     int
+	// hasGap is guarded by Hub.mutex. Once it is set, the client gets no further push.
+	hasGap bool
+}
+
+// NewSubscriber returns a Subscriber without subscriptions, which the caller must close.
+func (h *Hub) NewSubscriber(client Client) *Subscriber {
+	return &Subscriber{hub: h, client: client, subscriptions: [KindCount]map[string]*subscription{{}, {}, {}}}
+}
+
+// EstimateBytes returns the memory of a subscription to name.
+func EstimateBytes(name []byte) int { return 4*len(name) + subscriptionOverheadBytes }
+
+// GetHeldBytes returns the sum of EstimateBytes over the subscriptions.
+func (s *Subscriber) GetHeldBytes() int { return s.heldBytes }
+
+// HasSubscriptions reports whether the connection is in subscribed mode.
+func (s *Subscriber) HasSubscriptions() bool { return s.heldBytes > 0 }
+
+// Subscribe adds and acknowledges each of names. It returns false, without effect, until the node follows every partition.
+func (s *Subscriber) Subscribe(kind Kind, names [][]byte) bool {
+	level := levelMessages
+	for _, name := range names {
+		level = max(level, getRequiredLevel(kind, name))
+	}
+	h := s.hub
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if !h.requireLevelLocked(level) {
+		h.waiters = append(h.waiters, s.client)
+		return false
+	}
+	for _, name := range names {
+		if key := string(name); s.subscriptions[kind][key] == nil {
+			s.subscriptions[kind][key] = &subscription{subscriber: s}
+			h.index.addSubscription(kind, key, s.subscriptions[kind][key])
+			s.countSubscriptionLocked(kind, name, 1)
+		}
+		s.sendAcknowledgementLocked(kind, "subscribe", resp.AppendBulk(nil, name))
+	}
+	return true
+}
+
+// Unsubscribe removes and acknowledges each of names, or every subscription of kind if names is empty.
+func (s *Subscriber) Unsubscribe(kind Kind, names [][]byte) {
+	if len(names) == 0 {
+		names = s.listNames(kind)
+	}
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	if len(names) == 0 {
+		s.sendAcknowledgementLocked(kind, "unsubscribe", []byte(resp.Null))
+	}
+	for _, name := range names {
+		s.removeSubscriptionLocked(kind, name)
+		s.sendAcknowledgementLocked(kind, "unsubscribe", resp.AppendBulk(nil, name))
+	}
+}
+
+// Close removes every subscription without an acknowledgement.
+func (s *Subscriber) Close() {
+	for kind := range KindCount {
+		for _, name := range s.listNames(kind) {
+			s.hub.mutex.Lock()
+			s.removeSubscriptionLocked(kind, name)
+			s.hub.mutex.Unlock()
+		}
+	}
+}
+
+func (s *Subscriber) listNames(kind Kind) (names [][]byte) {
+	for _, name := range slices.Sorted(maps.Keys(s.subscriptions[kind])) {
+		names = append(names, []byte(name))
+	}
+	return names
+}
+
+func (s *Subscriber) removeSubscriptionLocked(kind Kind, name []byte) {
+	if removed := s.subscriptions[kind][string(name)]; removed != nil {
+		delete(s.subscriptions[kind], string(name))
+		s.hub.index.removeSubscription(kind, string(name), removed)
+		s.countSubscriptionLocked(kind, name, -1)
+	}
+}
+
+func (s *Subscriber) countSubscriptionLocked(kind Kind, name []byte, delta int) {
+	s.hub.subscriberCount -= min(s.heldBytes, 1)
+	s.heldBytes += delta * EstimateBytes(name)
+	s.hub.subscriberCount += min(s.heldBytes, 1)
+	s.hub.subscriptionCounts[getRequiredLevel(kind, name)] += delta
+}
+
+// sendAcknowledgementLocked counts shard channels apart from the other kinds, as Redis does.
+func (s *Subscriber) sendAcknowledgementLocked(kind Kind, commandName string, encodedName []byte) {
+	count := len(s.subscriptions[KindChannel]) + len(s.subscriptions[KindPattern])
+	if kind == KindShardChannel {
+		count = len(s.subscriptions[kind])
+	}
+	push := resp.AppendBulk(resp.AppendArrayHeader(nil, 3), commandPrefixes[kind]+commandName)
+	s.sendPushLocked(resp.AppendInteger(append(push, encodedName...), int64(count)))
+}
+
+func (s *Subscriber) sendPushLocked(push []byte) {
+	if !s.hasGap {
+		s.client.SendPush(push)
+	}
+}

@@ -1,0 +1,175 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/network/security"
+)
+
+// This file connects a connection to the pubsub.Hub.
+
+const (
+	// maxSubscriberBacklogBytes bounds the unsent output of a subscriber, as Redis does by default.
+	maxSubscriberBacklogBytes = 32 << 20
+	// pushPrefix replaces the type of an array in RESP3.
+	pushPrefix = '>'
+)
+
+var errFeedUnavailable = errors.New("NOQUORUM the node cannot follow the events of every partition; reconnect and subscribe again")
+
+// subscriber implements pubsub.Client.
+type subscriber struct {
+	*pubsub.Subscriber
+	connection *connection
+	memory     memoryAccount
+	// shouldRetry is guarded by pipeline.mutex.
+	shouldRetry bool
+}
+
+func (c *connection) openSubscriber() *subscriber {
+	if c.subscriber == nil {
+		c.subscriber = &subscriber{connection: c, memory: memoryAccount{budget: &c.server.memory}}
+		c.subscriber.Subscriber = c.server.options.PubSub.NewSubscriber(c.subscriber)
+	}
+	return c.subscriber
+}
+
+func (c *connection) closeSubscriber() {
+	if c.subscriber != nil {
+		c.subscriber.Close()
+		c.subscriber.finishChange()
+		c.subscriber = nil
+	}
+}
+
+// finishChange follows each change of the subscriptions. No reply may follow an acknowledgement that a gap has dropped.
+func (s *subscriber) finishChange() {
+	c := s.connection
+	s.memory.setHeldBytes(s.GetHeldBytes())
+	c.isSubscribed.Store(s.HasSubscriptions())
+	c.isQuitting = c.isQuitting || c.inputState.Load() == inputStopped
+}
+
+// newSubscribeHandler returns a handler that ends the connection after an error that a retry may not get. Libraries
+// subscribe again only when they reconnect.
+func newSubscribeHandler(kind pubsub.Kind) handler {
+	return func(c *connection, arguments [][]byte) ([]byte, error) {
+		s := c.openSubscriber()
+		heldBytes := s.GetHeldBytes()
+		for _, name := range arguments[1:] {
+			if heldBytes += pubsub.EstimateBytes(name); len(name) > command.MaxChannelBytes {
+				return nil, command.ErrChannelTooLarge
+			}
+		}
+		if c.isQuitting = !s.memory.canHold(heldBytes, 1); c.isQuitting {
+			return nil, errClientMemory
+		}
+		defer s.finishChange()
+		for deadline := c.getDeadline(); !s.Subscribe(kind, arguments[1:]); c.arrivals.startBacklog(time.Now()) {
+			if c.isQuitting = !c.pipeline.waitUntil(deadline, s.takeRetryLocked); c.isQuitting {
+				return nil, errFeedUnavailable
+			}
+		}
+		return nil, nil
+	}
+}
+
+func newUnsubscribeHandler(kind pubsub.Kind) handler {
+	return func(c *connection, arguments [][]byte) ([]byte, error) {
+		c.openSubscriber().Unsubscribe(kind, arguments[1:])
+		c.subscriber.finishChange()
+		return nil, nil
+	}
+}
+
+func (s *subscriber) takeRetryLocked() (shouldRetry bool) {
+	shouldRetry, s.shouldRetry = s.shouldRetry, false
+	return shouldRetry
+}
+
+// isRestrictedBySubscriptions reports whether subscribed mode changes the reply to a command.
+func (c *connection) isRestrictedBySubscriptions(spec *registry.Spec) bool {
+	return c.subscriber.HasSubscriptions() && c.identity.protocol == resp.RESP2 &&
+		!strings.HasSuffix(spec.Name, "subscribe") && spec.Name != "quit" && spec.Name != "reset"
+}
+
+func (c *connection) runRestrictedCommand(spec *registry.Spec, arguments [][]byte) {
+	name := spec.Name
+	if hasSubcommands := spec.Class == registry.ClassConnection && len(spec.Flags) == 0 || name == "command"; hasSubcommands && len(arguments) > 1 {
+		name += "|" + strings.ToLower(registry.QuoteText(arguments[1], registry.MaxQuotedBytes))
+	}
+	switch {
+	case name != "ping":
+		c.rejectCommand(arguments, fmt.Errorf("ERR Can't execute '%s': only (P|S)SUBSCRIBE / (P|S)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context", name))
+	case len(arguments) > 2:
+		c.queueError(registry.NewArityError(name))
+	default:
+		c.queueReply(resp.AppendRequest(nil, []byte("pong"), slices.Concat(arguments[1:]...)))
+	}
+}
+
+// mayReceiveMessages is the check of permissions at each delivery. account is nil on a server without users.
+// A restriction of users to patterns of keys or channels belongs here.
+func mayReceiveMessages(account *security.Account) bool {
+	return account == nil || account.GetRole() != config.RoleNone
+}
+
+// SendPush implements pubsub.Client.
+func (s *subscriber) SendPush(array []byte) {
+	c := s.connection
+	c.identityMutex.Lock()
+	protocol, account := c.identity.protocol, c.identity.account
+	c.identityMutex.Unlock()
+	if !mayReceiveMessages(account) {
+		c.abortConnection()
+	} else if !c.pipeline.appendPush(protocol, array) {
+		c.server.SlowSubscriberCount.Add(1)
+		c.abortConnection()
+	}
+}
+
+// NotifyGap implements pubsub.Client. The client still gets what is queued.
+func (s *subscriber) NotifyGap() { s.connection.stopInput() }
+
+// NotifyRetry implements pubsub.Client.
+func (s *subscriber) NotifyRetry() {
+	s.connection.pipeline.resumeReader(func() { s.shouldRetry = true })
+}
+
+// appendPush queues array behind the earlier replies. If that exceeds a limit on memory, it returns false, and drops this and all later pushes.
+func (p *pipeline) appendPush(protocol resp.Protocol, array []byte) (isWithinLimits bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isAborted || p.isInputClosed || p.hasDroppedPush {
+		return true
+	}
+	if backlogBytes := p.bufferedBytes + len(array); backlogBytes > maxSubscriberBacklogBytes || !p.memory.canHold(backlogBytes, 1) {
+		p.hasDroppedPush = true
+		return false
+	}
+	if p.head == nil || !p.tail.isPush || len(p.tail.reply)+len(array) > maxBatchBytes {
+		r := newRequest(p, resp.RESP2)
+		r.isPush, r.isComplete = true, true
+		p.linkLocked(r)
+		if p.bufferReplyLocked(r, 0); p.head == r {
+			p.writer.Resume()
+		}
+	}
+	r := p.tail
+	start := len(r.reply)
+	if r.reply = protocol.AppendReply(r.reply, array); protocol == resp.RESP3 {
+		r.reply[start] = pushPrefix
+	}
+	r.bufferedBytes += len(array)
+	p.setBufferedBytesLocked(p.bufferedBytes + len(array))
+	return true
+}
