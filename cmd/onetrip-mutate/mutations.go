@@ -23,6 +23,7 @@ var mutations = slices.Concat(
 	membershipMutations,
 	payloadMutations,
 	progressMutations,
+	pubSubMutations,
 	readMutations,
 	localReadMutations,
 	refundMutations,

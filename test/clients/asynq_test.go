@@ -29,6 +29,10 @@ func testAsynq(t *testing.T, address, remoteAddress string) {
 		RetryDelayFunc: func(int, error, *asynq.Task) time.Duration { return 0 },
 	})
 	testutil.RequireNoError(t, worker.Start(asynq.HandlerFunc(func(ctx context.Context, task *asynq.Task) error {
+		if task.Type() == "endless" {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		if retryCount, _ := asynq.GetRetryCount(ctx); task.Type() == "retried" && retryCount == 0 {
 			return errors.New("the first attempt fails")
 		}
@@ -46,5 +50,12 @@ func testAsynq(t *testing.T, address, remoteAddress string) {
 		}
 		slices.Sort(actual)
 		return err == nil && slices.Equal(actual, expected)
+	})
+
+	endless, err := client.Enqueue(asynq.NewTask("endless", nil), asynq.MaxRetry(0))
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "CancelProcessing has ended the task", func() bool {
+		task, err := inspector.GetTaskInfo("default", endless.ID)
+		return errors.Join(err, inspector.CancelProcessing(endless.ID)) == nil && task.State == asynq.TaskStateArchived
 	})
 }

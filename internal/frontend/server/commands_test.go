@@ -36,7 +36,7 @@ func TestConnectionCommands(t *testing.T) {
 		"RESET => RESET", "CLIENT INFO => id=1 ...name= ...resp=2 ...",
 		"INFO => # Server\r\n...onetrip_site:west\r\n...loading:0\r\n...", "INFO cluster => # Cluster\r\ncluster_enabled:1\r\n",
 		"CONFIG GET append* DATABASES => [appendfsync always appendonly yes DATABASES 1]", "CONFIG GET [ => []",
-		"CONFIG SET a b => ERR unknown subcommand 'SET'. Try CONFIG HELP.",
+		"CONFIG REWRITE => ERR unknown subcommand 'REWRITE'. Try CONFIG HELP.",
 		"COMMAND INFO get missing => [[get 2 [readonly fast] 1 1 1 [] [] [] []] nil]", "COMMAND => [[get 2 ...]",
 		"COMMAND LIST => [get ...]", fmt.Sprint("COMMAND COUNT => ", len(command.ListSpecs())), "COMMAND GETKEYS MSET a 1 b 2 => [a b]",
 		"a\r\n+OK => ERR unknown command 'a  +OK'...", "CLIENT a\r\n+OK => ERR unknown subcommand 'a  +OK'...",

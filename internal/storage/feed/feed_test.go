@@ -27,6 +27,18 @@ func TestOnlyTheSlowReaderFails(t *testing.T) {
 	}
 }
 
+func TestUncommittedEventsAreDropped(t *testing.T) {
+	var f Feed
+	reader := f.AddReader(true)
+	f.StartExecution(order.Position{})
+	f.GetBuffer().AddEvent(Event{})
+	f.FinishExecution(order.Position{})
+	f.AddCheckpoint(order.Position{})
+	if frames, _, err := reader.TakeFrames(t.Context(), nil); !bytes.Equal(frames, encodeFrame(Frame{Kind: FrameCheckpoint})) {
+		t.Fatalf("the reader took %q with the error %v, expected only the checkpoint", frames, err)
+	}
+}
+
 func encodeFrame(frame Frame) []byte {
 	var events Buffer
 	for _, event := range frame.Events {
