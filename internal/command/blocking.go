@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -11,15 +12,21 @@ var countCommandsByType = map[rowformat.ValueType]string{rowformat.TypeList: "ll
 
 // Wait describes what a blocking command waits for after a null reply.
 type Wait struct {
-	Type rowformat.ValueType
+	// QueueName is equal only for waits whose probes of one key are equal.
+	QueueName string
 	// Timeout is 0 if there is none.
 	Timeout time.Duration
-	// Probes has a KindStaleRead for each awaited key, which replies with the number of its members.
+	// Probes has a KindStaleRead for each awaited key.
 	Probes []Operation
+	// CountServable returns the number of attempts that would succeed, from the reply to a probe.
+	CountServable func(reply []byte) int
 }
 
 // CompileWait takes a command with a Spec.Blocking.
 func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error) {
+	if spec.Blocking.Type == rowformat.TypeStream {
+		return compileStreamWait(arguments)
+	}
 	timeout := arguments[len(arguments)-1]
 	if spec.Blocking.HasLeadingTimeout {
 		timeout = arguments[1]
@@ -34,8 +41,8 @@ func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error)
 	if spec.Blocking.HasDestination {
 		keys = keys[:len(keys)-1]
 	}
-	wait.Type = spec.Blocking.Type
-	name := []byte(countCommandsByType[wait.Type])
+	wait.QueueName, wait.CountServable = spec.Blocking.Type.String(), decodeMemberCount
+	name := []byte(countCommandsByType[spec.Blocking.Type])
 	for _, key := range keys {
 		probe, err := compileRead(Lookup(name), [][]byte{name, key}, KindStaleRead, Options{})
 		if err != nil {
@@ -44,4 +51,10 @@ func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error)
 		wait.Probes = append(wait.Probes, probe)
 	}
 	return wait, nil
+}
+
+// decodeMemberCount returns 0 for an error, so the wait outlasts an outage, and a value of another type.
+func decodeMemberCount(reply []byte) int {
+	count, _, _ := resp.CutToken(reply)
+	return int(count.Integer)
 }

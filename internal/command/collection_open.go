@@ -87,6 +87,10 @@ func (x *executor) OpenSortedSet(name []byte) (*collection.SortedSet, error) {
 	return openCollection[*collection.SortedSet](x, name, rowformat.TypeSortedSet)
 }
 
+func (x *executor) OpenStream(name []byte) (*collection.Stream, error) {
+	return openCollection[*collection.Stream](x, name, rowformat.TypeStream)
+}
+
 func (x *executor) SaveCollection(name []byte) error {
 	e := x.fetchEntry(name)
 	h := e.handle
@@ -96,7 +100,7 @@ func (x *executor) SaveCollection(name []byte) error {
 	if e.handle = nil; !h.hadValue {
 		e.tracked = x.trackCollection(e, h.valueType, nil)
 	}
-	isEmpty := h.getCollection().GetCount() == 0
+	isEmpty := h.getCollection().GetCount() == 0 && h.valueType != rowformat.TypeStream
 	if err := x.saveHandle(h, e.tracked); err != nil {
 		return err
 	}
@@ -136,6 +140,8 @@ func (x *executor) GetRandomSeed() uint64 {
 	}
 	return x.generateNonce()
 }
+
+func (x *executor) GetUnixTime() int64 { return int64(max(x.now.earliest+x.now.unixOffset, 0)) }
 
 // convertCollectionError returns the reply for an error of a Spec.Run. After btree.ErrCorrupt, Execute fails.
 func (x *executor) convertCollectionError(err error) error {

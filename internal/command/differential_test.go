@@ -166,7 +166,9 @@ func TestTableMatchesRedis(t *testing.T) {
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")
 		prefix := fmt.Sprintf("*1 *10 %s :%d *%d%s :%d :%d :%d ", spec.Name, spec.Arity, len(spec.Flags), flags, spec.FirstKey, spec.LastKey, spec.KeyStep)
-		if spec.FindKeys != nil { // The table has a fixed first key instead of the flag.
+		if spec.Name == "xgroup" || spec.Name == "xinfo" { // Redis has flags and keys only for their subcommands.
+			prefix = fmt.Sprintf("*1 *10 %s :%d ", spec.Name, spec.Arity)
+		} else if spec.FindKeys != nil && spec.FirstKey > 0 { // The table has a fixed first key instead of the flag.
 			prefix = fmt.Sprintf("*1 *10 %s :%d *%d%s +movablekeys ", spec.Name, spec.Arity, len(spec.Flags)+1, flags)
 			if index := firstKeysByName[spec.Name]; spec.KeyRange != (registry.KeyRange{FirstKey: index, LastKey: index, KeyStep: 1}) {
 				t.Errorf("%s has the keys %+v, expected only argument %d", spec.Name, spec.KeyRange, index)

@@ -59,7 +59,7 @@ func registerCommand(spec *registry.Spec) error {
 		return fmt.Errorf("command %q needs Run", spec.Name)
 	case spec.Run != nil && (!isReplicated || spec.Parse != nil):
 		return fmt.Errorf("command %q has Run, so it needs ClassRead or ClassWrite, and no Parse", spec.Name)
-	case isReplicated && needsKeys(spec) && (spec.KeyStep == 0 || max(spec.FirstKey, spec.LastKey) >= max(spec.Arity, -spec.Arity)):
+	case isReplicated && needsKeys(spec) && spec.FindKeys == nil && (spec.KeyStep == 0 || max(spec.FirstKey, spec.LastKey) >= max(spec.Arity, -spec.Arity)):
 		return fmt.Errorf("command %q needs a KeyRange within its Arity of %d", spec.Name, spec.Arity)
 	}
 	if spec.Class == registry.ClassRead {

@@ -56,6 +56,8 @@ type generator struct {
 	// lifetimes are the unused relative expiries. They are far apart, so that no comparison of two
 	// deadlines depends on how fast the test runs.
 	lifetimes []int
+	// streamTime is the first part of the latest new stream ID.
+	streamTime int
 }
 
 func newGenerator(seed uint64, keyCount int) *generator {

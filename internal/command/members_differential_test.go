@@ -31,6 +31,16 @@ type protocolComparison struct {
 	protocol resp.Protocol
 }
 
+// startProtocolComparison empties Redis, and selects a protocol by seed.
+func startProtocolComparison(t *testing.T, redis *redisClient, seed uint64) protocolComparison {
+	redis.t = t
+	both := protocolComparison{redis, newDatabase(t), []resp.Protocol{resp.RESP2, resp.RESP3}[seed%2]}
+	redis.runLine("RESET")
+	redis.runLine("FLUSHALL")
+	redis.runLine(fmt.Sprint("HELLO ", 2+seed%2))
+	return both
+}
+
 // sortElements also normalizes numbers, since ZSCAN of a large sorted set has 17 digits in Redis.
 func sortElements(reply string) []string {
 	elements := strings.Split(formatReply(reply), " ")
@@ -120,11 +130,7 @@ func TestCollectionRepliesMatchRedis(t *testing.T) {
 	for family, templates := range templatesByFamily {
 		for seed := range (*differentialSeeds + 1) / 2 {
 			t.Run(fmt.Sprintf("%s/seed=%d", family, seed), func(t *testing.T) {
-				redis.t = t
-				both := protocolComparison{redis, newDatabase(t), []resp.Protocol{resp.RESP2, resp.RESP3}[seed%2]}
-				redis.runLine("RESET")
-				redis.runLine("FLUSHALL")
-				redis.runLine(fmt.Sprint("HELLO ", 2+seed%2))
+				both := startProtocolComparison(t, redis, seed)
 				both.compareSequence(newGenerator(seed, 4), templates)
 				requireEqualReplay(t, both.database)
 			})

@@ -1,4 +1,4 @@
-// Package collection implements sorted sets, hashes, sets and lists on the trees of package btree. A small collection
+// Package collection implements sorted sets, hashes, sets, lists and streams on the trees of package btree. A small collection
 // is only a descriptor, the value of its key's record. A large one also has pages, which are rows of their own.
 // journal/design/collections.md has the row format.
 //
@@ -50,6 +50,8 @@ func NewCollection(valueType rowformat.ValueType) Collection {
 		return new(Set)
 	case rowformat.TypeSortedSet:
 		return new(SortedSet)
+	case rowformat.TypeStream:
+		return new(Stream)
 	default:
 		panic(fmt.Sprintf("valueType %d is not a collection", valueType))
 	}

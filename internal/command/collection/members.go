@@ -14,6 +14,7 @@ import (
 
 // MemberList is the whole content of a collection in one value, for exports and imports. Unlike descriptors and pages,
 // it is equal exactly for equal content. It has the elements of a list in order, and other members sorted by name.
+// That of a stream is an encoded StreamContent instead.
 type MemberList []byte
 
 // Member is an element of a list or set, a field of a hash with its value, or a member of a sorted set with its encoded score.
@@ -99,6 +100,8 @@ func ListMembers(valueType rowformat.ValueType, store btree.Store, descriptor []
 		err = typed.VisitMembers(addName)
 	case *SortedSet:
 		err = typed.VisitRange(Range{0, typed.GetCount()}, FromFirst, func(name []byte, score float64) bool { return addMember(NewScoredMember(name, score)) })
+	case *Stream:
+		return typed.listContent().EncodeMembers(), typed.GetError()
 	default:
 		err = fmt.Errorf("type %v has no member list", valueType)
 	}
@@ -109,8 +112,12 @@ func ListMembers(valueType rowformat.ValueType, store btree.Store, descriptor []
 func (l MemberList) BuildPages(valueType rowformat.ValueType, store btree.Store, generation btree.Generation) (descriptor []byte, _ error) {
 	built := NewCollection(valueType)
 	err := built.Open(store, nil)
-	for member := range l.IterateMembers {
-		err = cmp.Or(err, insertMember(built, member))
+	if stream, isStream := built.(*Stream); isStream {
+		err = cmp.Or(err, stream.insertContent(l))
+	} else {
+		for member := range l.IterateMembers {
+			err = cmp.Or(err, insertMember(built, member))
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -19,13 +19,17 @@ type Collections interface {
 	OpenHash(name []byte) (*collection.Hash, error)
 	OpenSet(name []byte) (*collection.Set, error)
 	OpenSortedSet(name []byte) (*collection.SortedSet, error)
+	OpenStream(name []byte) (*collection.Stream, error)
 	// SaveCollection stores the modified collection that is open at name, if any, and invalidates each WATCH of it.
-	// It keeps the deadline and the refunds, and deletes a key without members. Unsaved modifications are discarded.
+	// It keeps the deadline and the refunds, and deletes a key without members, except a stream. Unsaved modifications are discarded.
 	SaveCollection(name []byte) error
 	// ChargeBytes counts work that loads no page toward the transaction's limit, and fails above that limit.
 	ChargeBytes(byteCount int) error
 	// GetRandomSeed returns another number at each call. In a proposal, that is the same at every replica.
 	GetRandomSeed() uint64
+	// GetUnixTime returns a lower bound of the present in milliseconds since 1970. In a proposal, that is the same at
+	// every replica. A later proposal may have an earlier one.
+	GetUnixTime() int64
 }
 
 // LoadString is Transaction.LoadKey, but returns ErrWrongType for a collection.

@@ -39,9 +39,15 @@ func ParseDouble(argument []byte) (value float64, isValid bool) {
 // ParseTimeout parses the seconds for which a blocking command waits. It rounds up to milliseconds, and 0 means no limit.
 func ParseTimeout(argument []byte) (time.Duration, error) {
 	seconds, isValid := ParseDouble(argument)
-	switch milliseconds := math.Ceil(seconds * 1000); {
-	case !isValid:
+	if !isValid {
 		return 0, Refuse(errors.New("ERR timeout is not a float or out of range"))
+	}
+	return ConvertTimeout(math.Ceil(seconds * 1000))
+}
+
+// ConvertTimeout checks the range of the timeout of a blocking command.
+func ConvertTimeout(milliseconds float64) (time.Duration, error) {
+	switch {
 	case milliseconds < 0:
 		return 0, Refuse(errors.New("ERR timeout is negative"))
 	case milliseconds > float64(math.MaxInt64-order.ConvertTimestamp(order.MaxTimestamp)):

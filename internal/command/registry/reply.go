@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
@@ -104,6 +105,20 @@ func (w *Reply) WriteSetHeader(length int) {
 func (w *Reply) WritePairsHeader(pairCount int) {
 	w.writeAnnotation(resp.AnnotationPairs)
 	w.WriteArrayHeader(2 * pairCount)
+}
+
+// InsertNestedMapHeader starts a map at offset, an earlier length of Buffer. Each of its pairs follows a WriteNestedPairHeader.
+func (w *Reply) InsertNestedMapHeader(offset, pairCount int) {
+	if !w.IsDiscarding {
+		header := resp.AppendArrayHeader(resp.AppendAnnotation(make([]byte, 0, 16), resp.AnnotationNestedMap), pairCount)
+		w.Buffer = slices.Insert(w.Buffer, offset, header...)
+	}
+}
+
+// WriteNestedPairHeader precedes a key and a value that RESP2 has in an array of their own.
+func (w *Reply) WriteNestedPairHeader() {
+	w.writeAnnotation(resp.AnnotationNestedPair)
+	w.WriteArrayHeader(2)
 }
 
 // WriteDouble writes a floating-point number.

@@ -114,6 +114,10 @@ func (d *replyDecoder) decodeAggregate(annotation resp.Annotation, elementCount 
 			m.SetRaw(table, d.decodeValue(), d.decodeValue())
 		}
 		return wrapValue(m, "map", lua.MakeTable(table))
+	case resp.AnnotationNestedMap:
+		return d.decodeAggregate(resp.AnnotationMap, 2*elementCount)
+	case resp.AnnotationNestedPair: // The enclosing map decodes the value after this key.
+		return d.decodeValue()
 	case resp.AnnotationSet:
 		table := m.NewTable(0, elementCount)
 		for range elementCount {

@@ -25,6 +25,10 @@ const (
 	AnnotationSet Annotation = 's'
 	// AnnotationPairs precedes an array of scalars that RESP3 groups into arrays of two, such as members and scores.
 	AnnotationPairs Annotation = 'p'
+	// AnnotationNestedMap precedes an array of arrays with AnnotationNestedPair, which RESP3 has as one map.
+	AnnotationNestedMap Annotation = 'M'
+	// AnnotationNestedPair precedes an array of a key and a value. RESP3 omits its header.
+	AnnotationNestedPair Annotation = 'P'
 	// AnnotationDouble precedes a bulk string from AppendDoubleText.
 	AnnotationDouble Annotation = 'd'
 	// AnnotationBoolean precedes the integer 0 or 1.
@@ -76,6 +80,10 @@ func (p Protocol) appendToken(buffer []byte, current *token, encoded []byte) []b
 		return append(buffer, "_"+lineEnd...)
 	case current.annotation == AnnotationMap:
 		return p.AppendMapHeader(buffer, current.elementCount/2)
+	case current.annotation == AnnotationNestedMap:
+		return p.AppendMapHeader(buffer, current.elementCount)
+	case current.annotation == AnnotationNestedPair:
+		return buffer
 	case current.annotation == AnnotationSet:
 		return p.AppendSetHeader(buffer, current.elementCount)
 	case current.annotation == AnnotationPairs:

@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -12,8 +11,8 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
-// This file runs the blocking pops on the reader, so that a connection's later commands wait for them. Each attempt is an
-// ordinary proposal, and nothing is in flight between two. See journal/design/blocking-pops.md.
+// This file runs the blocking commands on the reader, so that a connection's later commands wait for them. Each attempt is an
+// ordinary proposal or read, and nothing is in flight between two. See journal/design/blocking-pops.md.
 
 const (
 	// waiterCheckInterval is the period at which a waiter checks its connection, and the first of a key counts its
@@ -26,7 +25,7 @@ const (
 // blockedCommand is a blocking command whose attempts have found no member.
 type blockedCommand struct {
 	connection *connection
-	probes     []command.Operation
+	wait       command.Wait
 	waiter     *waitqueue.Waiter
 	// deadline is zero if there is none.
 	deadline time.Time
@@ -38,7 +37,8 @@ type blockedCommand struct {
 func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte) error {
 	startTime := time.Now()
 	defer func() { c.arrivals.startBacklog(time.Now()) }() // The wait counts against no later request.
-	if isEmpty, err := c.attemptPop(spec, arguments); !isEmpty {
+	arguments, isEmpty, err := c.runFirstAttempt(spec, arguments)
+	if !isEmpty {
 		return err
 	}
 	wait, err := command.CompileWait(spec, arguments)
@@ -52,7 +52,7 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 			return err
 		}
 		c.arrivals.startBacklog(time.Now())
-		if isEmpty, err := c.attemptPop(spec, arguments); !isEmpty {
+		if isEmpty, err := c.runAttempt(spec, arguments); !isEmpty {
 			return err
 		}
 		blocked.waiter.ReleaseClaim()
@@ -67,22 +67,55 @@ func isNullReply(reply []byte) bool {
 	return string(reply) == resp.Null || string(reply) == resp.NullArray
 }
 
-// attemptPop proposes the command and waits for its reply. The client gets that reply, unless it is null.
-func (c *connection) attemptPop(spec *registry.Spec, arguments [][]byte) (isEmpty bool, err error) {
-	if err := c.unqueuedGuards.checkCommands(spec); err != nil || c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
+// runFirstAttempt is runAttempt, and also returns the arguments of the later attempts.
+func (c *connection) runFirstAttempt(spec *registry.Spec, arguments [][]byte) (_ [][]byte, isEmpty bool, err error) {
+	cursorRead, err := command.CompileCursorRead(spec, arguments)
+	if err != nil {
+		return nil, false, err
+	}
+	if cursorRead != nil {
+		reply := c.runOperation(*cursorRead, func([]byte) bool { return true })
+		if reply == nil {
+			return nil, false, nil
+		}
+		arguments, isEmpty = command.ReplaceCursors(arguments, reply)
+	}
+	if !isEmpty {
+		isEmpty, err = c.runAttempt(spec, arguments)
+	}
+	return arguments, isEmpty, err
+}
+
+// runAttempt submits the command and waits for its reply. The client gets that reply, unless it is null.
+func (c *connection) runAttempt(spec *registry.Spec, arguments [][]byte) (isEmpty bool, err error) {
+	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return false, err
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
 	if err != nil {
 		return false, err
 	}
+	return c.runOperation(operation, isNullReply) != nil, nil
+}
+
+// runOperation returns the reply to operation if that is no error and satisfies isWithheld. The client gets any other.
+func (c *connection) runOperation(operation command.Operation, isWithheld func(reply []byte) bool) (withheld []byte) {
+	if c.refuseIfOverloaded(operation.Slot) {
+		return nil
+	}
 	results := c.submitFanOut([]command.Operation{operation}, func(replies [][]byte) []byte {
-		if isNullReply(replies[0]) {
+		if isWithheld(replies[0]) {
 			return nil
 		}
 		return replies[0]
 	})
-	return c.waitForBackend(func() bool { return results.pendingCount == 0 }) && isNullReply(results.replies[0]), nil
+	if !c.waitForBackend(func() bool { return results.pendingCount == 0 }) {
+		return nil
+	}
+	if reply := results.replies[0]; len(reply) > 0 && resp.Type(reply[0]) != resp.TypeError && isWithheld(reply) {
+		return reply
+	}
+	return nil
 }
 
 // waitForBackend needs no deadline, since the Backend answers each operation. It ends an aborted connection, and then returns false.
@@ -98,7 +131,7 @@ func (c *connection) waitForBackend(isAnsweredLocked func() bool) bool {
 }
 
 func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedCommand {
-	b := &blockedCommand{connection: c, probes: wait.Probes}
+	b := &blockedCommand{connection: c, wait: wait}
 	if wait.Timeout > 0 {
 		b.deadline = startTime.Add(wait.Timeout)
 	}
@@ -106,7 +139,7 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 	for _, probe := range wait.Probes {
 		keys = append(keys, probe.Keys[0])
 	}
-	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.Type, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
+	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.QueueName, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
 	return b
 }
 
@@ -144,9 +177,9 @@ func (b *blockedCommand) endIfAbandoned() bool {
 // probeKeys tries to claim a member of each key whose first waiter it is. Otherwise it returns the time until its next call.
 func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 	interval = waiterCheckInterval
-	for _, probe := range b.probes {
+	for _, probe := range b.wait.Probes {
 		if key := probe.Keys[0]; b.waiter.StartProbe(key) {
-			if b.waiter.ClaimMember(key, b.countMembers(probe)) {
+			if b.waiter.ClaimMember(key, b.runProbe(probe)) {
 				return true, 0
 			}
 			if !hasSlot(b.connection.server.view.Load().ownedSlots, probe.Slot) {
@@ -157,14 +190,13 @@ func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 	return false, interval
 }
 
-// countMembers returns 0 after an error, so the wait outlasts an outage, and a value of another type.
-func (b *blockedCommand) countMembers(probe command.Operation) int {
+// runProbe returns the number of attempts that the key of probe can serve.
+func (b *blockedCommand) runProbe(probe command.Operation) int {
 	c := b.connection
 	var reply []byte // guarded by pipeline.mutex
 	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { c.pipeline.resumeReader(func() { reply = result }) })
 	if !c.waitForBackend(func() bool { return reply != nil }) {
 		return 0
 	}
-	count, _, _ := resp.CutToken(reply)
-	return int(count.Integer)
+	return b.wait.CountServable(reply)
 }

@@ -207,7 +207,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.queueError(errKeyspaceReadAtShard)
 	case spec.Class == registry.ClassQueuedOnly:
 		c.rejectCommand(arguments, c.submitCommand(spec, arguments)) // Compile always rejects it.
-	case spec.Blocking != nil:
+	case command.IsBlocking(spec, arguments):
 		c.queueError(c.runBlockingCommand(spec, arguments))
 	default:
 		c.queueError(c.submitCommand(spec, arguments))

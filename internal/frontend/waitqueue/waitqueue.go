@@ -8,12 +8,11 @@ import (
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const filterSize = 4096
 
-// Table has a queue of waiters for each key and awaited type. It is safe for concurrent use, and its zero value is empty.
+// Table has a queue of waiters for each key and queue name. It is safe for concurrent use, and its zero value is empty.
 type Table struct {
 	// queueCount and filter count all queues, and those of each remainder of a key or slot key, so that NotifyKeys rarely locks.
 	queueCount atomic.Int32
@@ -21,14 +20,14 @@ type Table struct {
 
 	mutex  sync.Mutex
 	queues map[queueID]*queue
-	// queuesBySlotKey has the queues whose keys a slot-wide proposal may modify.
-	queuesBySlotKey map[order.KeyHash]map[*queue]bool
-	waiterCount     int
+	// queuesByKey has each queue under its key, and under the slot key of the slot-wide proposals that may modify that.
+	queuesByKey map[order.KeyHash]map[*queue]bool
+	waiterCount int
 }
 
 type queueID struct {
-	key       order.KeyHash
-	valueType rowformat.ValueType
+	key  order.KeyHash
+	name string
 }
 
 type queue struct {
@@ -67,12 +66,7 @@ func (t *Table) signalQueues(keys []order.KeyHash) {
 			continue
 		}
 		t.mutex.Lock()
-		for valueType := range rowformat.TypeCount {
-			if q := t.queues[queueID{key, valueType}]; q != nil {
-				q.signalFirst()
-			}
-		}
-		for q := range t.queuesBySlotKey[key] {
+		for q := range t.queuesByKey[key] {
 			q.signalFirst()
 		}
 		t.mutex.Unlock()
@@ -82,7 +76,7 @@ func (t *Table) signalQueues(keys []order.KeyHash) {
 // Waiter is one blocked client.
 type Waiter struct {
 	table     *Table
-	valueType rowformat.ValueType
+	queueName string
 	signal    func()
 	elements  map[order.KeyHash]*list.Element
 	// claimed is the queue in whose claimCount it counts, or nil.
@@ -91,19 +85,19 @@ type Waiter struct {
 	earlierClaimCount int
 }
 
-// AddWaiter appends a waiter to the queue of each of keys. signal is called when it is the first of a queue whose key,
+// AddWaiter appends a waiter to the queue with queueName of each of keys. signal is called when it is the first of a queue whose key,
 // claims or order may have changed. It must not block or call this package.
-func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, valueType rowformat.ValueType, signal func()) *Waiter {
+func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, queueName string, signal func()) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queues == nil {
-		t.queues, t.queuesBySlotKey = map[queueID]*queue{}, map[order.KeyHash]map[*queue]bool{}
+		t.queues, t.queuesByKey = map[queueID]*queue{}, map[order.KeyHash]map[*queue]bool{}
 	}
 	t.waiterCount++
-	w := &Waiter{table: t, valueType: valueType, signal: signal, elements: map[order.KeyHash]*list.Element{}}
+	w := &Waiter{table: t, queueName: queueName, signal: signal, elements: map[order.KeyHash]*list.Element{}}
 	for _, key := range keys {
 		if w.getQueue(key) == nil {
-			t.addQueue(queueID{key, valueType}, order.GetSlotKey(slot))
+			t.addQueue(queueID{key, queueName}, order.GetSlotKey(slot))
 		}
 		if w.elements[key] == nil {
 			w.elements[key] = w.getQueue(key).waiters.PushBack(w)
@@ -113,19 +107,24 @@ func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, valueType rowformat
 }
 
 func (t *Table) addQueue(id queueID, slotKey order.KeyHash) {
-	if t.queuesBySlotKey[slotKey] == nil {
-		t.queuesBySlotKey[slotKey] = map[*queue]bool{}
-	}
 	q := &queue{slotKey: slotKey}
-	t.queues[id], t.queuesBySlotKey[slotKey][q] = q, true
+	t.queues[id] = q
+	for _, key := range [...]order.KeyHash{id.key, slotKey} {
+		if t.queuesByKey[key] == nil {
+			t.queuesByKey[key] = map[*queue]bool{}
+		}
+		t.queuesByKey[key][q] = true
+	}
 	t.countQueue(id.key, slotKey, 1)
 }
 
 func (t *Table) removeQueue(id queueID) {
 	q := t.queues[id]
 	delete(t.queues, id)
-	if delete(t.queuesBySlotKey[q.slotKey], q); len(t.queuesBySlotKey[q.slotKey]) == 0 {
-		delete(t.queuesBySlotKey, q.slotKey)
+	for _, key := range [...]order.KeyHash{id.key, q.slotKey} {
+		if delete(t.queuesByKey[key], q); len(t.queuesByKey[key]) == 0 {
+			delete(t.queuesByKey, key)
+		}
 	}
 	t.countQueue(id.key, q.slotKey, -1)
 }
@@ -143,7 +142,7 @@ func (t *Table) GetWaiterCount() int {
 	return t.waiterCount
 }
 
-func (w *Waiter) getQueue(key order.KeyHash) *queue { return w.table.queues[queueID{key, w.valueType}] }
+func (w *Waiter) getQueue(key order.KeyHash) *queue { return w.table.queues[queueID{key, w.queueName}] }
 
 // StartProbe reports whether w is the oldest waiter without a claim on one of its keys. Only then may it count that
 // key's members, and call ClaimMember.
@@ -196,7 +195,7 @@ func (w *Waiter) LeaveQueues() {
 		q := w.getQueue(key)
 		wasFirst := q.findFirst() == w
 		if q.waiters.Remove(element); q.waiters.Len() == 0 {
-			t.removeQueue(queueID{key, w.valueType})
+			t.removeQueue(queueID{key, w.queueName})
 		} else if wasFirst {
 			q.signalFirst()
 		}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
@@ -12,7 +11,7 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 	var table Table
 	signals := ""
 	addWaiter := func(name string, keys ...order.KeyHash) *Waiter {
-		return table.AddWaiter(slot, keys, rowformat.TypeList, func() { signals += name })
+		return table.AddWaiter(slot, keys, "list", func() { signals += name })
 	}
 	expectStep := func(description string, isSatisfied bool, expectedSignals string) {
 		t.Helper()
@@ -36,5 +35,5 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 	second.LeaveQueues()
 	expectStep("the second pop succeeds", first.StartProbe(key) && first.ClaimMember(key, 1), "a")
 	first.LeaveQueues()
-	expectStep("both have left", len(table.queues)+len(table.queuesBySlotKey) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
+	expectStep("both have left", len(table.queues)+len(table.queuesByKey) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
 }

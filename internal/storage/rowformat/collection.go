@@ -19,10 +19,11 @@ const (
 	TypeHash
 	TypeSet
 	TypeSortedSet
+	TypeStream
 	TypeCount
 )
 
-var typeNames = [TypeCount]string{"string", "list", "hash", "set", "zset"}
+var typeNames = [TypeCount]string{"string", "list", "hash", "set", "zset", "stream"}
 
 // String returns the name that TYPE replies with.
 func (t ValueType) String() string { return typeNames[t] }

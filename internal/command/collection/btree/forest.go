@@ -100,6 +100,9 @@ func (f *Forest) GetGeneration() Generation { return f.cache.generation }
 // GetError returns the first failure since Open.
 func (f *Forest) GetError() error { return f.cache.err }
 
+// RecordError makes err the sticky failure, unless another precedes it.
+func (f *Forest) RecordError(err error) { f.cache.recordError(err) }
+
 // ReportCorruption records an ErrCorrupt for entries that violate an invariant of the caller, unless a failure precedes it.
 func (f *Forest) ReportCorruption(reason string) {
 	f.cache.recordError(fmt.Errorf("%w: generation %x: %s", ErrCorrupt, f.cache.generation, reason))
