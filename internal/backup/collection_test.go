@@ -92,6 +92,7 @@ func findSlotPrefix(slot uint16) (prefix string) {
 func TestCollectionsSurviveMigrationSnapshotBackupAndSalvage(t *testing.T) {
 	source, prefix := startCluster(t, 2), findSlotPrefix(0)
 	source.runCommands(buildCollectionCommands(prefix)...)
+	source.runCommands(buildStreamCommands(prefix)...)
 	unmodifiedLines := source.exportLines(prefix + "s")
 
 	ctx, stopWrites := context.WithCancel(t.Context())

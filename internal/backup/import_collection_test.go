@@ -90,6 +90,8 @@ func TestCollectionImport(t *testing.T) {
 		c.expectReply("0", "EXISTS", "{d}set")
 	})
 
+	shared.runSubtest("streams", checkStreamImport)
+
 	shared.runSubtest("from Redis", func(t *testing.T, c *testCluster) {
 		server := startRedis(t, prepareRedis(t))
 		for command := range slices.Values(buildCollectionCommands("{c}")) {

@@ -120,7 +120,7 @@ func readLine(reader *bufio.Reader) (text []byte, isTooLong bool, err error) {
 	text, isTooLong, err = reader.ReadLine()
 	hasMore := isTooLong
 	if hasMore {
-		text, isTooLong = bytes.Clone(text), !bytes.Contains(text, []byte(`"members"`))
+		text, isTooLong = bytes.Clone(text), !bytes.Contains(text, []byte(`"members"`)) && !bytes.Contains(text, []byte(`"stream"`))
 	}
 	for hasMore && err == nil {
 		var rest []byte

@@ -80,7 +80,7 @@ func TestRedisImportDetectsChanges(t *testing.T) {
 		{[]any{"PEXPIREAT", "live2", int64(4e12) + 3}, `key "live2" was changed or deleted`},
 		{[]any{"SWAPDB", 0, 1}, "database 1: it has keys=10"},
 		{[]any{"INCR", "added"}, "1 keys were added"},
-		{[]any{"XADD", "cart", "*", "seat", 1}, `key "cart": its type is stream`},
+		{[]any{"ARSET", "cart", 0, "seat"}, `key "cart": its type is array`},
 	} {
 		shared.runSubtest(fmt.Sprint(test.change[0], " during a run"), func(t *testing.T, c *testCluster) {
 			server := startRedis(t, directory)
@@ -223,8 +223,8 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 	assignSlot(slot, spare)
 	expected := storeStrings(t, spare.Client, "{b}", 2) // MIGRATE sends a relative TTL, so it delayed the deadline by its own duration.
 
-	// The rejection of the stream is listed during the first scan.
-	testutil.RequireNoError(t, client.Do(t.Context(), "XADD", "cart", "*", "seat", 1).Err())
+	// The rejection of the array is listed during the first scan.
+	testutil.RequireNoError(t, client.Do(t.Context(), "ARSET", "cart", 0, "seat").Err())
 	_, err := importRedis(t.Context(), c.getOptions(0), address, callbackWriter(func() { assignSlot(slot+1, spare) }))
 	testutil.RequireError(t, err, "slots of the Redis cluster moved")
 	testutil.RequireNoError(t, client.Del(t.Context(), "cart").Err())

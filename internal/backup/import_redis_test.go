@@ -20,7 +20,7 @@ func TestRedisImport(t *testing.T) {
 	t.Run("standalone with TLS and a password", func(t *testing.T) {
 		server := startRedis(t, directory)
 		expected := storeStrings(t, server.Client, "single", 5000)
-		testutil.RequireNoError(t, server.Do(t.Context(), "XADD", "profile\n", "*", "name", "alice").Err())
+		testutil.RequireNoError(t, server.Do(t.Context(), "ARSET", "profile\n", 0, "alice").Err())
 		testutil.RequireNoError(t, server.Set(t.Context(), "large", make([]byte, rowformat.MaxValueBytes+1), 0).Err())
 		testutil.RequireNoError(t, server.Copy(t.Context(), "single1", "elsewhere", 3, false).Err())
 		arguments := []string{"import", "--from-redis", fmt.Sprint("127.0.0.1:", server.port+2),
@@ -28,7 +28,7 @@ func TestRedisImport(t *testing.T) {
 		requireContains(t, c.runExecutable(1, arguments...), "NOAUTH")
 		requireContains(t, c.runExecutable(1, "import", "--from-redis", fmt.Sprint("rediss://127.0.0.1:", server.port+2)), "certificate")
 		requireContains(t, c.runExecutable(1, append(arguments, "--redis-password-file", writeInput(t, redisPassword+"\r\n"))...),
-			`key "profile\n": its type is stream`, `key "large": the value has 1048577 bytes`, "database 3: ", "imported 5000 keys; 0 had expired; 3 entries were rejected")
+			`key "profile\n": its type is array`, `key "large": the value has 1048577 bytes`, "database 3: ", "imported 5000 keys; 0 had expired; 3 entries were rejected")
 		requireEqualLines(t, c.exportLines("single"), expected)
 
 		t.Setenv("REDISCLI_AUTH", redisPassword)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -32,6 +33,7 @@ type jsonLine struct {
 	ValueBase64 []byte       `json:"value_base64"`
 	Type        *string      `json:"type"`
 	Members     []jsonMember `json:"members"`
+	Stream      *jsonStream  `json:"stream"`
 	Deadline    *jsonInteger `json:"expires_at_ms"`
 	Refunds     []jsonRefund `json:"on_expire"`
 	Checksum    *string      `json:"crc32c"`
@@ -181,8 +183,10 @@ func describeJSONError(err error) error {
 	switch {
 	case strings.HasPrefix(string(semantic.JSONPointer)+"/", "/members/"):
 		return fmt.Errorf("%.64q is invalid; members must be an array of objects with the strings member or member_base64, and value, value_base64 or score", semantic.JSONPointer)
+	case strings.HasPrefix(string(semantic.JSONPointer)+"/", "/stream/"):
+		return fmt.Errorf("%.128q is invalid: %w", semantic.JSONPointer, cmp.Or(semantic.Err, errors.New("it has the wrong JSON type")))
 	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("unknown field %.64q; the fields are key, key_base64, value, value_base64, type, members, expires_at_ms, on_expire and crc32c", field)
+		return fmt.Errorf("unknown field %.64q; the fields are key, key_base64, value, value_base64, type, members, stream, expires_at_ms, on_expire and crc32c", field)
 	case field == "":
 		return errors.New("the line is not a JSON object")
 	case field == "expires_at_ms" || field == "amount":

@@ -25,6 +25,9 @@ type jsonMember struct {
 
 // appendMembers appends the fields of a collection's jsonLine that replace its value.
 func appendMembers(buffer []byte, key rowformat.Key) []byte {
+	if key.Type == rowformat.TypeStream {
+		return appendStream(buffer, key.Value)
+	}
 	separator := `"type":"` + key.Type.String() + `","members":[{`
 	for member := range collection.MemberList(key.Value).IterateMembers {
 		buffer, separator = appendBytesField(append(buffer, separator...), "member", member.Name), "},{"
@@ -51,8 +54,11 @@ func (l *jsonLine) parseContent() (valueType rowformat.ValueType, content []byte
 		valueType = rowformat.ParseValueType(*l.Type)
 	}
 	switch {
-	case !isImportableType(valueType):
-		return 0, nil, fmt.Errorf("type is %.64q; expected string, list, hash, set or zset", *l.Type)
+	case valueType == rowformat.TypeCount:
+		return 0, nil, fmt.Errorf("type is %.64q; expected string, list, hash, set, zset or stream", *l.Type)
+	case valueType == rowformat.TypeStream || l.Stream != nil:
+		content, err = l.parseStream(valueType)
+		return valueType, content, err
 	case valueType == rowformat.TypeString && l.Members == nil:
 		content, err = selectBytesField("value", l.Value, l.ValueBase64)
 		return valueType, content, err
@@ -66,10 +72,6 @@ func (l *jsonLine) parseContent() (valueType rowformat.ValueType, content []byte
 		}
 	}
 	return valueType, collection.EncodeMembers(valueType, members), checkMemberSizes(members)
-}
-
-func isImportableType(valueType rowformat.ValueType) bool {
-	return valueType <= rowformat.TypeSortedSet
 }
 
 func (m *jsonMember) parseMember(valueType rowformat.ValueType) (member collection.Member, err error) {

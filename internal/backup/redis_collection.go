@@ -27,6 +27,10 @@ func (s *redisServer) requestValue(ctx context.Context, pipeline redis.Pipeliner
 	if valueType == rowformat.TypeString {
 		return pipeline.Get(ctx, name).Bytes
 	}
+	if valueType == rowformat.TypeStream {
+		info := requestStreamInfo(ctx, pipeline.Do, name, redisMemberCount)
+		return func() ([]byte, error) { return s.receiveStream(ctx, name, info) }
+	}
 	first := requestMembers(ctx, pipeline, valueType, name, 0)
 	return func() ([]byte, error) { return s.receiveMembers(ctx, valueType, name, first) }
 }

@@ -86,10 +86,10 @@ func (s *redisServer) readOtherTypes(ctx context.Context, names []string, sink e
 	var namesByType [rowformat.TypeCount][]string
 	for index := 0; index < len(names) && err == nil; index++ {
 		typeName := types[index].(*redis.StatusCmd).Val()
-		if valueType := rowformat.ParseValueType(typeName); isImportableType(valueType) {
+		if valueType := rowformat.ParseValueType(typeName); valueType != rowformat.TypeCount {
 			namesByType[valueType] = append(namesByType[valueType], names[index])
 		} else if typeName != "none" {
-			err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; import takes string, list, hash, set and zset", typeName))
+			err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; import takes string, list, hash, set, zset and stream", typeName))
 		}
 	}
 	for valueType := range rowformat.TypeCount {
@@ -127,7 +127,7 @@ func (s *redisServer) fetchValues(ctx context.Context, valueType rowformat.Value
 			continue
 		}
 		var reason error
-		if errors.Is(err, collection.ErrTooLarge) || errors.Is(err, errFieldDeadline) {
+		if errors.Is(err, collection.ErrTooLarge) || errors.Is(err, errFieldDeadline) || errors.Is(err, errUnreadableStream) {
 			reason, err = err, nil
 		}
 		if err = cmp.Or(err, deadlineErr, baseTime.Err()); err != nil {

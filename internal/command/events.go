@@ -20,6 +20,7 @@ var eventClasses = [rowformat.TypeCount]feed.Class{
 	rowformat.TypeHash:      feed.ClassHash,
 	rowformat.TypeSet:       feed.ClassSet,
 	rowformat.TypeSortedSet: feed.ClassSortedSet,
+	rowformat.TypeStream:    feed.ClassStream,
 }
 
 // eventRecorder is the part of an executor that records events. The zero value records none.

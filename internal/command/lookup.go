@@ -80,7 +80,7 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 	switch {
 	case spec == nil:
 		return nil, errors.New("ERR Invalid command specified")
-	case spec.KeyStep == 0:
+	case spec.KeyStep == 0 && spec.FindKeys == nil:
 		return nil, nil
 	case !registry.MatchArity(spec.Arity, len(arguments)):
 		return nil, errors.New("ERR Invalid number of arguments specified for command")

@@ -1,13 +1,10 @@
 package command_test
 
 import (
-	"bytes"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
-
-	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
 func TestLimitsOfCollectionCommands(t *testing.T) {
@@ -86,10 +83,7 @@ func TestExtremeArgumentsGetOneWellFormedReply(t *testing.T) {
 			if len(arguments) > 2 && random.IntN(2) == 0 {
 				arguments[2+random.IntN(len(arguments)-2)] = []byte(extremeWords[random.IntN(len(extremeWords))])
 			}
-			reply := resp.RESP2.AppendReply(nil, []byte(database.runCommand(arguments)))
-			if first, err := resp.NewReplyReader(bytes.NewReader(reply)).ReadEncoded(); err != nil || len(first) != len(reply) {
-				t.Fatalf("%.30q: reply %.200q with error %v, expected exactly one value", arguments, reply, err)
-			}
+			requireOneReply(t, arguments, []byte(database.runCommand(arguments)))
 		}
 	}
 }

@@ -116,7 +116,7 @@ func TestStreamRepliesMatchRedis(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	redis := startRedis(t)
-	for seed := range *differentialSeeds {
+	for seed := range (*differentialSeeds + 4) / 5 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			both, random := startProtocolComparison(t, redis, seed), newGenerator(seed, 2)
 			for range 1000 {

@@ -66,9 +66,10 @@ type collectionEvent struct {
 
 // collectionHistory records the transactions of several clients on the keys of one hash tag.
 type collectionHistory struct {
-	tag    string
-	mutex  sync.Mutex
-	events []collectionEvent
+	tag                           string
+	writeTemplates, readTemplates []string
+	mutex                         sync.Mutex
+	events                        []collectionEvent
 }
 
 // executeTransaction returns the reply to EXEC.
@@ -88,11 +89,11 @@ func executeTransaction(ctx context.Context, client *redis.Client, commands ...[
 // recordTransaction repeats a transaction at random ones of clients until it gets a reply.
 func (h *collectionHistory) recordTransaction(ctx context.Context, clients []*redis.Client, random *mathrand.Rand, isWrite bool) error {
 	event, header := collectionEvent{sendTime: time.Now()}, [][]any{{"STRLEN", h.tag}}
-	templates := collectionReads
+	templates := h.readTemplates
 	if isWrite {
 		header, templates = [][]any{{"APPEND", h.tag, "+"}, {"TOKEN", h.tag, rand.Text()}}, nil
 		for range 3 {
-			templates = append(templates, collectionWrites[random.IntN(len(collectionWrites))])
+			templates = append(templates, h.writeTemplates[random.IntN(len(h.writeTemplates))])
 		}
 	} else {
 		event.position = 1
@@ -164,24 +165,30 @@ func TestCollectionHistoriesMatchRedisUnderFaults(t *testing.T) {
 	for _, site := range c.sites {
 		clients = append(clients, c.connectClient(site))
 	}
-	tags := listMovedTags(tagCount)
+	tags := listMovedTags(tagCount + 1)
 	readyKey, activeKey := tags[0]+"ready", tags[0]+"active"
 	var expectedJobs []string
 	rounds := []func(int) error{func(job int) error {
 		expectedJobs = append(expectedJobs, fmt.Sprint(job))
 		return passJob(t.Context(), clients[job%len(clients)], clients[(job+1)%len(clients)], readyKey, activeKey, job)
 	}}
-	var histories [tagCount]collectionHistory
+	var histories [tagCount + 1]collectionHistory
 	var transactionCount atomic.Int64
 	for index := range 2 * tagCount {
 		history, random := &histories[index%tagCount], mathrand.New(mathrand.NewPCG(uint64(index), 0))
-		history.tag = tags[index%tagCount]
+		history.tag, history.writeTemplates, history.readTemplates = tags[index%tagCount], collectionWrites, collectionReads
 		rounds = append(rounds, func(number int) error {
 			defer transactionCount.Add(1)
 			return history.recordTransaction(t.Context(), clients, random, number%4 > 0)
 		})
 	}
-	stop := c.repeatUntilStopped(rounds...)
+	streams, outbox := &histories[tagCount], outboxHistory{key: tags[tagCount] + "outbox", clients: clients}
+	streams.tag, streams.writeTemplates, streams.readTemplates = tags[tagCount], streamWrites, streamReads
+	for seed := range uint64(2) {
+		random := mathrand.New(mathrand.NewPCG(seed, 1))
+		rounds = append(rounds, func(number int) error { return streams.recordTransaction(t.Context(), clients, random, number%4 > 0) })
+	}
+	stop := c.repeatUntilStopped(append(rounds, outbox.listRounds(t)...)...)
 	waitForTransactions := func() {
 		expectedCount := transactionCount.Load() + stepTransactionCount
 		c.waitUntil("further transactions", func(context.Context) error {
@@ -211,6 +218,7 @@ func TestCollectionHistoriesMatchRedisUnderFaults(t *testing.T) {
 	}
 	waitForTransactions()
 	stop()
+	outbox.checkEntries(t)
 	for index := range histories {
 		testutil.RequireNoError(t, histories[index].recordTransaction(t.Context(), clients, mathrand.New(mathrand.NewPCG(0, 0)), false))
 		testutil.RequireNoError(t, histories[index].checkEvents(t.Context(), reference))

@@ -46,7 +46,7 @@ type Spec struct {
 	Arity int
 	Flags []string
 	KeyRange
-	// FindKeys, unless nil, returns the indexes of the keys among arguments, of which KeyRange then has only the first.
+	// FindKeys, unless nil, returns the indexes of the keys among arguments, of which KeyRange then has at most the first.
 	FindKeys func(arguments [][]byte) ([]int, error)
 
 	// MinClusterVersion is the cluster version that added the command, or zero for those of the first.

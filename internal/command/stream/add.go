@@ -81,6 +81,7 @@ func (c *call) runAdd(arguments [][]byte) error {
 	}
 	if err == nil {
 		c.writeID(id)
+		c.addEvent("xadd")
 		c.trimStream(&options)
 	}
 	return err
@@ -132,6 +133,7 @@ func (c *call) runSetID(arguments [][]byte) error {
 		return errors.New("ERR The entries_added specified in XSETID is smaller than the target stream length")
 	}
 	c.stream.SetHeader(header)
+	c.addEvent("xsetid")
 	c.reply.WriteConstant(resp.OK)
 	return nil
 }

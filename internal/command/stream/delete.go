@@ -47,13 +47,20 @@ func (c *call) countRemovals(arguments [][]byte, remove func(streamID) bool) err
 	return nil
 }
 
+func (c *call) deleteEntry(id streamID) (isFound bool) {
+	if isFound = c.stream.DeleteEntry(id); isFound {
+		c.addEvent("xdel")
+	}
+	return isFound
+}
+
 // runDelete runs XDEL key id [id ...].
 func (c *call) runDelete(arguments [][]byte) error {
 	if err := c.openStream(arguments[1]); err != nil || !c.stream.Exists() {
 		c.reply.WriteInteger(0)
 		return err
 	}
-	return c.countRemovals(arguments[2:], c.stream.DeleteEntry)
+	return c.countRemovals(arguments[2:], c.deleteEntry)
 }
 
 // runAcknowledge runs XACK key group id [id ...].
@@ -133,7 +140,7 @@ func (c *call) deleteEntries(options [][]byte, hasTarget bool, group *collection
 			c.reply.WriteInteger(resultNotFound)
 		case !c.applyPolicy(policy, groups, ids[index]):
 			c.reply.WriteInteger(resultReferenced)
-		case c.stream.DeleteEntry(ids[index]) || group != nil:
+		case c.deleteEntry(ids[index]) || group != nil:
 			c.reply.WriteInteger(resultDeleted)
 		default:
 			c.reply.WriteInteger(resultNotFound)

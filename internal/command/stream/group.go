@@ -68,11 +68,15 @@ func (c *call) runCreateGroup(arguments [][]byte) error {
 	if err != nil || !createsStream && !c.stream.Exists() {
 		return cmp.Or(err, errNoStream)
 	}
+	if len(arguments) > 8 {
+		return newSubcommandSyntaxError(arguments)
+	}
 	lastID, err := c.parseGroupID(arguments[4], parseID)
 	if err != nil || c.stream.FindGroup(arguments[3]) != nil {
 		return cmp.Or(err, errGroupExists)
 	}
 	c.stream.SetHeader(c.stream.GetHeader())
+	c.addEvent("xgroup-create")
 	c.moveGroup(&collection.Group{Name: arguments[3]}, lastID, readCount)
 	return nil
 }
@@ -89,6 +93,7 @@ func (c *call) runSetGroupID(arguments [][]byte) error {
 	}
 	lastID, err := c.parseGroupID(arguments[4], parseBound)
 	if err == nil {
+		c.addEvent("xgroup-setid")
 		c.moveGroup(group, lastID, readCount)
 	}
 	return err
@@ -115,6 +120,7 @@ func (c *call) runDestroyGroup(arguments [][]byte) error {
 	group := c.stream.FindGroup(arguments[3])
 	if c.reply.WriteBoolean(group != nil); group != nil {
 		c.stream.RemoveGroup(group)
+		c.addEvent("xgroup-destroy")
 	}
 	return nil
 }
@@ -148,6 +154,7 @@ func (c *call) runDeleteConsumer(arguments [][]byte) error {
 			c.stream.RemovePending(group, id)
 		}
 		c.stream.RemoveConsumer(group, consumer)
+		c.addEvent("xgroup-delconsumer")
 	}
 	c.reply.WriteInteger(int64(positions.GetCount()))
 	return nil

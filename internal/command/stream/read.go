@@ -143,6 +143,7 @@ func (c *call) touchConsumer(group *collection.Group, name []byte, isActive bool
 	consumer := c.stream.FindConsumer(group, name)
 	if consumer == nil {
 		consumer = &collection.Consumer{Name: name, ActiveTime: collection.Unknown}
+		c.addEvent("xgroup-createconsumer")
 	}
 	if consumer.SeenTime = c.tx.GetUnixTime(); isActive {
 		consumer.ActiveTime = consumer.SeenTime

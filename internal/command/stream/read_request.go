@@ -28,7 +28,7 @@ type ReadRequest struct {
 }
 
 func newReadSpec(name string, arity int, flags string, run func(registry.Transaction, *ReadRequest) error) *registry.Spec {
-	spec := registry.NewSpec(name, arity, flags, registry.KeyRange{KeyStep: 1}, func(tx registry.Transaction, arguments [][]byte) error {
+	spec := registry.NewSpec(name, arity, flags, registry.KeyRange{}, func(tx registry.Transaction, arguments [][]byte) error {
 		request, err := ParseRead(arguments)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -45,6 +46,8 @@ type call struct {
 	key       []byte
 	stream    *collection.Stream
 	chargeErr error
+	// eventNames are the key events that finishCall reports. No command has more, and an empty name is unused.
+	eventNames [2]string
 }
 
 type callFunction = func(c *call, arguments [][]byte) error
@@ -78,7 +81,21 @@ func (c *call) finishCall(err error) error {
 	if err = cmp.Or(c.stream.GetError(), c.chargeErr, err); err != nil {
 		return err
 	}
-	return registry.SaveIfModified(c.tx, c.key, c.stream.IsModified())
+	c.tx.NameEvent("")
+	err = registry.SaveIfModified(c.tx, c.key, c.stream.IsModified())
+	for _, name := range c.eventNames {
+		if err == nil && name != "" {
+			c.tx.LoadKey(c.key).ReportEvent(feed.ClassStream, name)
+		}
+	}
+	return err
+}
+
+// addEvent appends a key event, unless it equals the latest.
+func (c *call) addEvent(name string) {
+	if c.eventNames[1] != name {
+		c.eventNames = [2]string{c.eventNames[1], name}
+	}
 }
 
 // chargeBytes counts work toward the transaction's limit, and reports whether the command should continue.

@@ -131,7 +131,10 @@ func (c *call) trimStream(o *trimOptions) (removedCount int) {
 	} else {
 		c.stream.RemoveRange(collection.Range{End: excessCount})
 	}
-	return previousCount - c.stream.GetCount()
+	if removedCount = previousCount - c.stream.GetCount(); removedCount > 0 {
+		c.addEvent("xtrim")
+	}
+	return removedCount
 }
 
 // removeReferencesThrough removes each pending entry up to lastID whose entry exists.

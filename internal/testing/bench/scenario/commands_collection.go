@@ -5,7 +5,10 @@ import "slices"
 // largeMemberCount is the size of a large collection in a case, and of a seat map.
 const largeMemberCount = 5000
 
-// listCollectionCases returns the commandCases of sorted sets, hashes, sets, lists and bitmaps.
+// fillStreamScript adds an entry for each argument, with the IDs from 1-0 on. A word of a case has no space.
+const fillStreamScript = "table.foreachi(ARGV,function(index,seat)redis.call('XADD',KEYS[1],index,'seat',seat)end)"
+
+// listCollectionCases returns the commandCases of sorted sets, hashes, sets, lists, bitmaps and streams.
 func listCollectionCases() []string {
 	return slices.Concat(
 		buildCases("ZADD $KEY $SCORED",
@@ -32,6 +35,12 @@ func listCollectionCases() []string {
 			"BLPOP $KEY 1", "BRPOP $KEY 1", "BLMOVE $KEY $OTHER LEFT RIGHT 1", "BRPOPLPUSH $KEY $OTHER 1", "BLMPOP 1 1 $KEY LEFT COUNT $COUNT"),
 		buildCases("SETBIT $KEY $BIT 1",
 			"GETBIT $KEY $BIT", "BITCOUNT $KEY", "BITPOS $KEY 1", "BITOP XOR $OTHER $KEY $KEY", "BITFIELD $KEY INCRBY u8 0 1", "BITFIELD_RO $KEY GET u8 0"),
+		[]string{"XADD $KEY * $FIELDS"},
+		buildCases("EVAL "+fillStreamScript+" 1 $KEY $MEMBERS; XGROUP CREATE $KEY new 0; XGROUP CREATE $KEY old 0; XREADGROUP GROUP old ana STREAMS $KEY >",
+			"XLEN $KEY", "XRANGE $KEY - +", "XREVRANGE $KEY + -", "XREAD BLOCK 1 STREAMS $KEY 0", "XBACKLOG STREAMS $KEY 0",
+			"XDEL $KEY 2", "XDELEX $KEY DELREF IDS 1 2", "XTRIM $KEY MAXLEN 1", "XSETID $KEY 9999", "XGROUP DELCONSUMER $KEY old ana", "XGROUP DESTROY $KEY old",
+			"XREADGROUP GROUP new ana BLOCK 1 STREAMS $KEY >", "XACK $KEY old 2", "XACKDEL $KEY old IDS 1 2", "XPENDING $KEY old - + $COUNT",
+			"XCLAIM $KEY old bob 0 2", "XAUTOCLAIM $KEY old bob 0 - COUNT $COUNT", "XINFO STREAM $KEY FULL COUNT $COUNT")[1:],
 	)
 }
 
