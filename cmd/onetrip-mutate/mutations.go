@@ -13,6 +13,7 @@ var mutations = slices.Concat(
 	collectionCommandMutations,
 	clockStepMutations,
 	collectionMutations,
+	streamMutations,
 	coordinatorMutations,
 	idleMutations,
 	expiryMutations,

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/command/collection"
@@ -111,6 +112,32 @@ func FuzzStreamLine(f *testing.F) {
 		testutil.RequireNoError(t, err)
 		if parsed, err := parseLine(appendLine(nil, key)); err != nil || fmt.Sprint(parsed) != expected {
 			t.Fatalf("the import and export of %s gave %v, %v", expected, parsed, err)
+		}
+	})
+}
+
+// convertNumbers gives decoded JSON the integer type of go-redis.
+func convertNumbers(value any) any {
+	switch typed := value.(type) {
+	case float64:
+		return int64(typed)
+	case []any:
+		return convertSlice(typed, convertNumbers)
+	}
+	return value
+}
+
+// The input is a RESP2 reply, written as JSON. The seed lacks the fields that Redis 7 added.
+func FuzzRedisStreamInfo(f *testing.F) {
+	f.Add([]byte(`["length",1,"last-generated-id","1-0","entries",[["1-0",["a","b"]]],"groups",[["name","g","last-delivered-id","1-0",` +
+		`"pel-count",1,"pending",[["1-0","c",5,1]],"consumers",[["name","c","seen-time",5]]]]]`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var reply any
+		var decoder streamDecoder
+		_ = json.Unmarshal(text, &reply) // A partial value is an input too.
+		if content := decoder.decodeInfo(convertNumbers(reply)); decoder.err == nil && content.NormalizeContent() == nil {
+			_, err := content.EncodeMembers().BuildPages(rowformat.TypeStream, collection.PageMap{}, btree.Generation{})
+			testutil.RequireNoError(t, err)
 		}
 	})
 }

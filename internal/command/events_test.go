@@ -122,7 +122,7 @@ func TestEventsMatchRedis(t *testing.T) {
 	subscriber := redis.openConnection()
 	subscriber.runLine("PSUBSCRIBE __keyspace@0__:*")
 	families := maps.Clone(templatesByFamily)
-	families["string"] = sharedTemplates
+	families["string"], families["stream"] = sharedTemplates, streamTemplates
 	for family, templates := range families {
 		for seed := range (*differentialSeeds + 1) / 2 {
 			t.Run(fmt.Sprintf("%s/seed=%d", family, seed), func(t *testing.T) {

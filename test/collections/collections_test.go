@@ -7,7 +7,6 @@ import (
 	"os"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -31,6 +30,7 @@ func TestCollectionsOnACluster(t *testing.T) {
 	scripts := regexp.MustCompile("(?s)```lua\n(.*?)```").FindAllStringSubmatch(string(page), -1)
 	t.Run("best available seats", func(t *testing.T) { checkBestAvailable(t, clients, scripts[0][1]) })
 	t.Run("waiting room", func(t *testing.T) { checkWaitingRoom(t, clients, scripts[1][1], scripts[2][1]) })
+	t.Run("outbox", func(t *testing.T) { checkOutbox(t, clients) })
 	t.Run("blocked pops follow moving slots", func(t *testing.T) { checkBlockedPops(t, clients, cluster) })
 }
 
@@ -106,9 +106,7 @@ func checkBlockedPops(t *testing.T, clients []*redis.Client, cluster *clustertes
 	for index := range keyCount {
 		go func() { results <- moveJob(t, clients[0], index) }()
 	}
-	testutil.WaitUntil(t, "all clients are blocked", func() bool {
-		return strings.Contains(clients[0].Info(t.Context(), "clients").Val(), fmt.Sprint("blocked_clients:", keyCount))
-	})
+	waitForBlockedClients(t, clients[0], keyCount)
 	cluster.ApplyFault("resize", "2")
 	for index := range keyCount {
 		expectReply(t, clients[1], "1", "ONCE", rand.Text(), "RPUSH", fmt.Sprintf("{%d}:ready", index), "job")

@@ -132,6 +132,8 @@ func (i commandInput) expandWord(word string) []any {
 	switch word {
 	case "$KEY", "$OTHER", "$TOKEN":
 		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, rowformat.MaxKeyBytes-len(i.tag+word)))}
+	case "$STREAM": // It is short, since a script repeats it for each entry.
+		return i.listKeys(1)[:1]
 	case "$VALUE":
 		return []any{strings.Repeat("v", i.selectSize(32, rowformat.MaxValueBytes))}
 	case "$FLOAT": // No finite number has more than 4,933 integer digits.

@@ -1,0 +1,32 @@
+package main
+
+// streamMutations breaks the rules of streams and consumer groups.
+var streamMutations = []mutation{
+	{"stream: an automatic ID follows a clock that steps back", "command/stream/add.go",
+		"max(uint64(unixTime), lastID.Milliseconds)", "uint64(unixTime)",
+		"command.TestStreamIDsIncreaseUnderAnyClock"},
+	{"stream: an empty stream forgets its last ID", "command/collection_open.go",
+		" && h.valueType != rowformat.TypeStream", "",
+		"command.TestStreamIDsIncreaseUnderAnyClock"},
+	{"stream: a resumed read repeats its last entry", "command/collection/stream.go",
+		"s.FindEntry(id.GetNext())", "s.FindEntry(id)",
+		"command.TestStreamRepliesMatchRedis"},
+	{"stream: a delivery does not advance its group", "command/stream/read.go",
+		"c.stream.PutGroup(group)", "",
+		"command.TestStreamRepliesMatchRedis"},
+	{"stream: ACKED trims an entry that a group has not read", "command/stream/trim.go",
+		"min(endRank, c.stream.FindRangeAfter", "max(endRank, c.stream.FindRangeAfter",
+		"command.TestStreamRepliesMatchRedis"},
+	{"stream: a failed read delivers the entries of its first stream", "command/stream/read.go",
+		"request.HasGroup && len(request.Keys) > 1", "false",
+		"command.TestStreamsInTransactionsAndUnderTokens"},
+	{"stream: a missing page becomes a reply", "command/stream/stream.go",
+		"cmp.Or(c.stream.GetError(), ", "cmp.Or(",
+		"command.TestMissingPageOfAStreamIsNeverAReply"},
+	{"stream: each attempt of a blocked read starts at the new end", "command/blocking_stream.go",
+		"*argument = id", "_ = id",
+		"frontend/server.TestEachBlockedStreamReaderGetsALaterEntry"},
+	{"stream: an import omits pending entries", "backup/redis_stream.go",
+		"decoder.maxPendingCount > redisMemberCount", "false",
+		"backup.TestCollectionImport"},
+}
