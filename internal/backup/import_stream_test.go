@@ -67,7 +67,7 @@ func checkStreamImport(t *testing.T, c *testCluster) {
 	server.runCommand("XNACK", "{e}released", "mail", "FAIL", "IDS", 1, 600)
 	_, err = importRedis(t.Context(), c.getOptions(0), server.Options().Addr, io.Discard)
 	testutil.RequireNoError(t, err)
-	c.expectReply("[0-0 [600-0] []]", "XAUTOCLAIM", "{e}released", "mail", "bob", 86_400_000, 0, "JUSTID")
+	c.expectReply("[0-0 [600-0] [1-0 2-0 7-0]]", "XAUTOCLAIM", "{e}released", "mail", "bob", 86_400_000, 0, "JUSTID")
 }
 
 var invalidStreamFields = map[string]string{

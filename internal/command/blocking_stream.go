@@ -40,10 +40,12 @@ func decodeBacklog(reply []byte) (ids [][]byte, entryCount int) {
 		if reply = rest; err != nil {
 			return ids, entryCount
 		}
-		if token.Type == resp.TypeInteger {
+		switch token.Type {
+		case resp.TypeInteger:
 			entryCount += int(token.Integer)
-		} else if token.Type == resp.TypeBulk {
+		case resp.TypeBulk:
 			ids = append(ids, token.Text)
+		default:
 		}
 	}
 }

@@ -19,7 +19,7 @@ var groupSubcommands = subcommandTable{
 
 var (
 	errGroupExists = errors.New("BUSYGROUP Consumer Group name already exists")
-	errNoStream    = errors.New("ERR The XGROUP subcommand requires the key to exist. " + //nolint:revive,staticcheck // the text of Redis
+	errNoStream    = errors.New("ERR The XGROUP subcommand requires the key to exist. " + //nolint:staticcheck // the text of Redis
 		"Note that for CREATE you may want to use the MKSTREAM option to create an empty stream automatically.")
 )
 
