@@ -30,6 +30,14 @@ const (
 	fullStepCost, maxSearchCost = 64, 32 * 64
 )
 
+// getLiveSweepSlots gives a stream the higher budget, so that its sweep keeps up with its producers.
+func getLiveSweepSlots(valueType rowformat.ValueType) int {
+	if valueType == rowformat.TypeStream {
+		return deletedSweepSlots
+	}
+	return liveSweepSlots
+}
+
 // runPageSweep frees some pages of the collection whose garbage row has the key name and the generation in i.Words.
 // It invalidates no WATCH, expires nothing, and has no effect without that row.
 func (x *executor) runPageSweep(i *registry.Instruction) {
@@ -49,7 +57,7 @@ func (x *executor) runPageSweep(i *registry.Instruction) {
 }
 
 func (x *executor) sweepCollection(e *entry, garbageKey []byte, garbage rowformat.Garbage) error {
-	tracked, slotBudget, isDeleted := e.tracked, liveSweepSlots, len(garbage.Descriptor) > 0
+	tracked, slotBudget, isDeleted := e.tracked, getLiveSweepSlots(garbage.Type), len(garbage.Descriptor) > 0
 	if isDeleted {
 		tracked, slotBudget = x.trackCollection(e, garbage.Type, garbage.Descriptor), deletedSweepSlots
 		tracked.storedGarbageKey = garbageKey
@@ -104,7 +112,7 @@ func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner,
 func estimateSweep(rows RowReader, name []byte, garbage rowformat.Garbage) (pageCount, stepCount int) {
 	descriptor, slotBudget := garbage.Descriptor, deletedSweepSlots
 	if garbage.HasRecord() {
-		descriptor, slotBudget = readRecord(rows, rowformat.AppendRecordKey(nil, name, order.HashKey(name))).Value, liveSweepSlots
+		descriptor, slotBudget = readRecord(rows, rowformat.AppendRecordKey(nil, name, order.HashKey(name))).Value, getLiveSweepSlots(garbage.Type)
 	}
 	pageCount = int(btree.DecodeSummary(descriptor).PageCount + garbage.StagedPageCount)
 	return pageCount, 1 + pageCount*typicalPageSlots/slotBudget

@@ -176,7 +176,7 @@ func createPagedStream(t testing.TB) *database {
 
 // The digest pins the row format. If it changes, a log replays to other rows than it did before.
 func TestStreamRowsMatchGoldenDigest(t *testing.T) {
-	const expected = "8cf2a2dccc54ee89"
+	const expected = "48cb802732a4e0b2"
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, createPagedStream(t).state.Rows))); digest != expected {
 		t.Errorf("the rows have digest %s, expected %s", digest, expected)
 	}

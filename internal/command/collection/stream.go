@@ -209,9 +209,11 @@ func (s *Stream) removeRanks(tree *btree.Tree, ranks Range) {
 	if ranks = ranks.clampTo(tree.GetCount()); ranks.GetCount() > 0 {
 		s.isModified = true
 		tree.RemoveRange(ranks.Start, ranks.End, nil)
-		s.forest.SweepGarbage(min(ranks.GetCount(), streamSweepBudget), nil)
+	}
+	if ranks.GetCount() <= maxInlineSweepCount {
+		s.forest.SweepGarbage(ranks.GetCount(), nil)
 	}
 }
 
-// streamSweepBudget replaces inlineSweepBudget, so that the batch of an approximate trim leaves no garbage.
-const streamSweepBudget = 128
+// maxInlineSweepCount is the longest range whose removal frees its pages. It covers the batch of an approximate trim.
+const maxInlineSweepCount = 128
