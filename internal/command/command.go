@@ -51,7 +51,7 @@ type Operation struct {
 	ReturnsValues bool
 	// HasScript means that the operation may access any key of its slots.
 	HasScript bool
-	// IsMultiSlot means that the keys and the token are in several slots, and that MaySpanSlots is false.
+	// IsMultiSlot means that the keys and the token are in several slots, and that SplitRead must not divide them. It is not coded.
 	IsMultiSlot bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
@@ -60,6 +60,8 @@ type Operation struct {
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
 	Slot      uint16
 	CostClass CostClass
+	// ResendCount rises each time that the router sends the operation again after a refusal.
+	ResendCount uint8
 	// Keys are distinct and ascending, and include tokens and watched and checked keys.
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
@@ -70,6 +72,8 @@ type Operation struct {
 	Claims    slotmap.Table
 	// Participation is set by the router in a piece.
 	Participation *Participation
+	// Watch is set by the router in a part of a read of several partitions. With KindStaleRead, the operation only starts that watch.
+	Watch WatchID
 	// Deadline is when the reply is due. The router sets a zero one. It is not coded.
 	Deadline time.Time
 	// IsAbandoned reports whether the node that forwarded the operation may have given it up. It may be nil, and is not coded.
@@ -83,8 +87,14 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
-	isPiece := operation.Participation != nil
-	if codec.Flags(c, &operation.HasScript, &operation.IsMultiSlot, &isPiece); isPiece {
+	isPiece, hasWatch, isResent := operation.Participation != nil, operation.Watch != 0, operation.ResendCount != 0
+	if codec.Flags(c, &operation.HasScript, &isPiece, &hasWatch, &isResent); hasWatch {
+		codec.Unsigned(c, &operation.Watch)
+	}
+	if isResent {
+		codec.Unsigned(c, &operation.ResendCount)
+	}
+	if isPiece {
 		if c.IsDecoding() {
 			operation.Participation = new(Participation)
 		}

@@ -28,6 +28,15 @@ func serializeParticipation(c *codec.Coder, p *Participation) {
 	}
 }
 
+// WatchID names the watches of one read of several partitions. It is zero for any other operation.
+type WatchID uint64
+
+// UnwatchedPart is the WatchID of a part that is valid only if its partition has never executed a piece.
+const UnwatchedPart WatchID = 1
+
+// HasKeysInSeveralSlots needs an operation with Claims.
+func (o *Operation) HasKeysInSeveralSlots() bool { return len(o.Keys) > 1 && o.Claims.CountSlots() > 1 }
+
 // SlotKeys are the Keys of an Operation that belong to one slot.
 type SlotKeys struct {
 	Slot uint16

@@ -24,15 +24,7 @@ func (o *Operation) MaySpanSlots() bool {
 // split again. If partIndexes is nil, the reply is the sum or the concatenation of the parts' replies. Otherwise it is an array
 // whose element i is the next element of the reply to parts[partIndexes[i]].
 func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
-	return splitRead(operation, splitter{table: table, indexes: map[int]uint16{}})
-}
-
-// SplitReadBySlot is SplitRead with one part for each slot, for an operation with keys.
-func SplitReadBySlot(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
-	return splitRead(operation, splitter{table: table, indexes: map[int]uint16{}, isBySlot: true})
-}
-
-func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes []uint16, err error) {
+	s := splitter{table: table, indexes: map[int]uint16{}}
 	var decoded program
 	if err := decoded.decodePayload(operation.Payload); err != nil {
 		return nil, nil, err
@@ -55,19 +47,15 @@ func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes 
 	}
 }
 
-// splitter groups slots by their owner, unless isBySlot is set.
+// splitter groups slots by their owner.
 type splitter struct {
-	isBySlot bool
-	table    slotmap.Table
-	indexes  map[int]uint16 // into claims, by the result of getGroup
-	claims   []slotmap.Table
+	table   slotmap.Table
+	indexes map[int]uint16 // into claims, by the result of getGroup
+	claims  []slotmap.Table
 }
 
-// getGroup returns slot if isBySlot is set, and otherwise its owner, or -1 if that is unknown.
+// getGroup returns the owner of slot, or -1 if that is unknown.
 func (s *splitter) getGroup(slot uint16) int {
-	if s.isBySlot {
-		return int(slot)
-	}
 	if run := s.table.FindRun(slot); run.Version != 0 {
 		return int(run.Owner)
 	}

@@ -74,6 +74,8 @@ func (p *Partition) startOperations(arrived []submission) {
 		switch {
 		case submitted.isSlotMigrationStep:
 			p.startSlotMigrationStep(*submitted)
+		case submitted.startsWatch():
+			p.startReadWatch(submitted)
 		case p.wouldOvertakeStaleRead(submitted), isStaleRead && (hasSliceEnded || p.isLargeRead(&submitted.operation)):
 			p.queueStaleRead(submitted)
 		case isStaleRead && p.startStaleRead(submitted):
@@ -83,6 +85,7 @@ func (p *Partition) startOperations(arrived []submission) {
 			remainingCount++
 		}
 	}
+	p.expireMultiSlotState()
 	p.admitOperations(p.startBackgroundReads(arrived[:remainingCount]))
 }
 
@@ -119,7 +122,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		p.shedOperation(submitted)
 		return
 	}
-	if isWrite && !submitted.isSlotMigrationStep && p.hasSlowLog() {
+	if isWrite && !submitted.isSlotMigrationStep && p.hasSlowLog() || p.followsRefusal(submitted) {
 		p.admission.releaseCost(submitted.cost)
 		submitted.done(p.getRefusal(replica.OutcomeReturned))
 		return
@@ -148,7 +151,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		Payload:  operation.Payload,
 		Claims:   operation.Claims,
 		Deadline: submitted.deadline,
-		Done:     started.finish,
+		Done:     p.interceptResult(submitted, started.finish),
 
 		MayBecomeSlotWide: operation.HasScript,
 		IsMeasured:        operation.CostClass != 0,

@@ -80,11 +80,14 @@ func (p *Partition) startArrivals(arrived []submission, followsLargeBatch bool) 
 	}
 	admissible := arrived[:0]
 	for index := range arrived {
-		if submitted := &arrived[index]; len(p.overlap.waiting) > 0 || p.needsMachine(submitted) {
+		switch submitted := &arrived[index]; {
+		case submitted.startsWatch():
+			p.startReadWatch(submitted)
+		case len(p.overlap.waiting) > 0 || p.needsMachine(submitted):
 			p.overlap.waiting = append(p.overlap.waiting, *submitted)
-		} else if submitted.operation.Kind != command.KindStaleRead {
+		case submitted.operation.Kind != command.KindStaleRead:
 			admissible = append(admissible, *submitted)
-		} else {
+		default:
 			p.queueStaleRead(submitted)
 		}
 	}

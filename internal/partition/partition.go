@@ -106,6 +106,7 @@ type Partition struct {
 	executor          executor
 	group             operationGroup
 	overlap           overlapState
+	multiSlot         multiSlotState
 	backgroundReads   backgroundReads
 	freeOperations    []*startedOperation
 	retriedRefunds    command.RetriedRefunds

@@ -109,6 +109,22 @@ func checkPipelineOrder(ctx context.Context, client *redis.Client, keys []string
 	return err
 }
 
+// checkMultiSlotReadOrder sends, for each of keys, an MGET of it and the next key and then an INCR of it, all in one pipeline.
+func checkMultiSlotReadOrder(ctx context.Context, client *redis.Client, keys []string, number int) error {
+	pipeline := client.Pipeline()
+	for index, key := range keys {
+		pipeline.MGet(ctx, key, keys[min(index+1, len(keys)-1)])
+		pipeline.Incr(ctx, key)
+	}
+	replies, err := pipeline.Exec(ctx)
+	for index := 0; err == nil && index < len(replies); index += 2 {
+		if fmt.Sprint(replies[index].(*redis.SliceCmd).Val()) != fmt.Sprint([]int{number - 1, number - 1}) {
+			err = fmt.Errorf("pipelined command %d is out of order: %v", index, replies[index])
+		}
+	}
+	return err
+}
+
 func checkKeySet(ctx context.Context, client *redis.Client, keys []string, keyCount int) error {
 	values, err := client.MGet(ctx, keys...).Result()
 	if err != nil || !slices.EqualFunc(values, keys, func(value any, key string) bool { return value == key }) {
@@ -170,7 +186,7 @@ func TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 			t.Fatalf("%v; expected %s", reply, expected)
 		}
 	}
-	fixedKeys, counterKeys, tag := listKeys("fixed:", 1500), listKeys("counter:", 300), findTag(16000)
+	fixedKeys, counterKeys, tag := listKeys("fixed:", 1500), listKeys("counter:", 500), findTag(16000)
 	pipeline := client.Pipeline()
 	for _, key := range fixedKeys {
 		pipeline.Set(ctx, key, key, 0)
@@ -191,7 +207,8 @@ func TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 
 	writer, reader := c.connectClient("singapore/0"), c.connectClient("tokyo/3")
 	stop := c.repeatUntilStopped(
-		func(number int) error { return checkPipelineOrder(ctx, writer, counterKeys, number) },
+		func(number int) error { return checkPipelineOrder(ctx, writer, counterKeys[:300], number) },
+		func(number int) error { return checkMultiSlotReadOrder(ctx, writer, counterKeys[300:], number) },
 		func(int) error { return checkKeySet(ctx, reader, fixedKeys, keyCount) },
 		func(int) error { return checkScan(ctx, client, fixedKeys) },
 		func(int) error { return checkStaleRead(ctx, staleReader, fixedKeys) })

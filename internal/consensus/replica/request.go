@@ -257,6 +257,7 @@ func (q *request) hasUnfinishedPredecessor() bool {
 func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
+		q.isReturned = q.isReturned || outcome == OutcomeMoved && q.Claims.CountSlots() > 1 // Its successors in the other slots must not overtake it.
 		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
 	}
 }

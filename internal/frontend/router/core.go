@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 const (
@@ -23,6 +24,8 @@ type core struct {
 	submissions []submission
 	completions []completion
 	needsFlush  bool
+	// deferredSteps must run before the driver performs those effects.
+	deferredSteps []func()
 	// readClock returns what now would be set to. It needs no lock.
 	readClock func() time.Duration
 
@@ -82,7 +85,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		unknownWrites:    map[sessionKey]uint64{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
-			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{},
+			owners: listOwners(nil), holds: map[Session]*hold{}, spanningReads: map[Session]map[order.KeyHash]*spanningRead{},
 			isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}

@@ -49,25 +49,15 @@ func TestPartsOfSplitReadKeepItsDeadlineBehindNewerRequests(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("MGET a d")
 	s.now = time.Second
-	s.submitLines("GET {a}other", "GET a")
-	s.expectSent("1:ad", "1:{a}other", "1:d", "1:a", "1:a")
+	s.submitLines("GET {d}other")
+	s.expectSent("1:ad", "1:{d}other")
+	s.refuseAsMoved(0)
+	s.expectSent("1:d", "0:a")
 	s.now = RequestTimeout
 	s.runTick()
 	s.expectReply("MGET a d", "-NOQUORUM")
 	s.answerSent(1, "+other\r\n")
-	s.expectReply("GET {a}other", "+other")
-}
-
-func TestReadIsNotSplitOnceItsPartsWouldBeRefused(t *testing.T) {
-	s := newSlotScript(t)
-	s.submitLines("MGET a d")
-	s.now = RequestTimeout - MinExecutionTime
-	s.submitLines("MGET d a")
-	s.expectSent("1:ad", "1:da")
-	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
-	s.expectReply("MGET a d", "*2")
-	s.submitLines("SET a 1")
-	s.expectSent("1:d", "1:a", "1:a=1")
+	s.expectReply("GET {d}other", "+other")
 }
 
 func TestMovedRequestExpiresBehindNewerWaitingRequest(t *testing.T) {

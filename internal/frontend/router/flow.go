@@ -28,10 +28,11 @@ type flow struct {
 
 	first, last, firstWaiting *request
 	// route is where the outstanding requests are.
-	route            route
-	outstandingCount int
-	outstandingBytes int // of their payloads
-	returnedCount    int // of requests in stateReturned
+	route                 route
+	outstandingCount      int
+	outstandingBytes      int // of their payloads
+	returnedCount         int // of requests in stateReturned
+	outstandingPieceCount int
 	// minDeadline is at or before the deadline of each request.
 	minDeadline time.Duration
 	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
@@ -57,7 +58,9 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	}
 }
 
-func (c *core) startRequest(session Session, t *task) {
+func (c *core) startRequest(session Session, t *task) { c.advanceFlow(c.addRequest(session, t).flow) }
+
+func (c *core) addRequest(session Session, t *task) *request {
 	c.requestBytes += getChargedBytes(&t.operation)
 	key := flowKey{session: session, partition: t.operation.Partition}
 	f := c.flows[key]
@@ -70,10 +73,7 @@ func (c *core) startRequest(session Session, t *task) {
 	created.task, created.wasThrottled = *t, f.awaitedLink != nil
 	f.appendRequest(created)
 	c.takeCredit(created)
-	if created.hasSeveralSlots() {
-		c.addMultiSlotRead(created)
-	}
-	c.advanceFlow(f)
+	return created
 }
 
 func (f *flow) appendRequest(r *request) {
@@ -107,8 +107,10 @@ func (c *core) advanceFlow(f *flow) {
 	if f.firstWaiting != nil && f.returnedCount == 0 {
 		if selected := c.selectRoute(f); f.canUseRoute(selected) {
 			f.route = selected
-			for f.firstWaiting != nil && !c.shouldWaitForLink(f) {
+			for f.firstWaiting != nil && f.firstWaiting.transaction == nil && !c.shouldWaitForLink(f) {
 				switch r := f.firstWaiting; {
+				case r.mustEnterHold():
+					c.moveToHold(r)
 				case c.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
 				case r.wasReturned() && c.isTooLateToStart(&r.task):
@@ -121,12 +123,16 @@ func (c *core) advanceFlow(f *flow) {
 					f.advanceFirstWaiting()
 				}
 			}
-			if f.firstWaiting != nil {
+			if f.firstWaiting != nil && f.firstWaiting.transaction == nil {
 				c.waitForLink(selected.link, f)
 			}
 		} else {
 			f.awaitedLink = nil
 		}
+	}
+	if f.firstWaiting != nil && f.firstWaiting.transaction != nil {
+		f.awaitedLink = nil
+		c.scheduleTransaction(f.firstWaiting.transaction)
 	}
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
 	for f.isForwarded && f.firstWaiting != nil {
@@ -161,7 +167,9 @@ func (f *flow) removeFromRoute(r *request) {
 		f.returnedCount--
 	}
 	if r.state == stateOutstanding {
-		f.outstandingCount--
+		if f.outstandingCount--; r.transaction != nil {
+			f.outstandingPieceCount--
+		}
 		f.outstandingBytes -= len(r.operation.Payload)
 		if f.route.link != nil {
 			delete(f.route.link.outstanding, r.number)
@@ -189,7 +197,7 @@ func (c *core) dispatchRequest(r *request) {
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
-		c.recordUnknownWrite(r, c.taskCount)
+		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
 	if c.finishRequest(r); !r.isMoved {
 		c.sendReply(r.requester, reply)
@@ -205,12 +213,16 @@ func (c *core) finishRequest(r *request) {
 	if r.hold != nil {
 		c.finishAwaitedRequest(r)
 	}
-	if !r.isMoved && r.hasSeveralSlots() {
-		c.removeMultiSlotRead(r)
+	if r.transaction != nil {
+		c.removePiece(r)
 	}
 }
 
 func (c *core) sendReply(to requester, reply Reply) {
+	if to.receiveReply != nil {
+		to.receiveReply(reply)
+		return
+	}
 	if to.link != nil {
 		c.forwardReply(to, reply)
 		return
@@ -232,6 +244,9 @@ func (c *core) receiveLocalReply(r *request, reply Reply) {
 }
 
 func (c *core) receiveReply(r *request, reply Reply) {
+	if r.transaction != nil || r.mustEnterHold() {
+		reply = c.convertMultiSlotReply(r, reply)
+	}
 	if r.requester.link == nil && reply.Outcome == replica.OutcomeReturned {
 		c.receiveReturnedRequest(r, reply)
 		return
@@ -326,7 +341,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			f.removeFromRoute(r)
 			r.state = stateWaiting
 		}
-		if r.state == stateAnswered && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
+		if r.state == stateAnswered && !r.isMoved && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
 			for _, key := range listRecordedKeys(&r.operation) {
 				laterKeys[key] = true
 			}

@@ -23,6 +23,8 @@ type hold struct {
 	awaitedCount int
 	tasks        []task
 	keys         map[order.KeyHash]struct{}
+	// spansSlots is set once it awaits an operation on several slots. See hold_multislot.go.
+	spansSlots bool
 }
 
 // conflictsWith is false for a nil hold.
@@ -56,6 +58,7 @@ func (c *core) awaitRequest(r *request) {
 	if r.hold == nil {
 		r.hold = c.extendHold(r.flow.key.session, listRecordedKeys(&r.operation))
 		r.hold.awaitedCount++
+		r.hold.spansSlots = r.hold.spansSlots || r.spansSlots()
 	}
 }
 
@@ -65,9 +68,7 @@ func (c *core) finishAwaitedRequest(r *request) {
 	r.hold = nil
 	h.awaitedCount--
 	if !r.isMoved {
-		c.refuseHeldTasks(h, replyOvertaken, func(t *task) bool {
-			return t.index < r.index && needsOrder(&t.operation, &r.operation)
-		})
+		c.refuseHeldTasks(h, replyOvertaken, r.mustFollow)
 	}
 }
 

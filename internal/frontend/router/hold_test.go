@@ -44,21 +44,28 @@ func moveKey(key string, owner placement.PartitionID) slotmap.Table {
 
 func (s *slotScript) submitLines(lines ...string) {
 	for _, line := range lines {
-		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
+		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{AllowsSeveralSlots: true})
 		testutil.RequireNoError(s.t, err)
 		s.submitOperation(Session{Number: 1}, operation, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
 	}
 }
 
 // expectSent checks the operations that were sent since the last call, as PARTITION:KEYS and the last payload byte.
+// A piece is in brackets, and the start of a watch ends with a question mark.
 func (s *slotScript) expectSent(expected ...string) {
 	s.t.Helper()
+	s.runDeferredSteps()
 	var actual []string
 	for _, next := range s.submissions {
 		text := fmt.Sprint(next.operation.Partition, ":")
 		command.VisitKeys(next.operation.Payload, func(key []byte) { text += string(key) })
 		if payload := next.operation.Payload; next.operation.Kind == command.KindWrite {
 			text += "=" + string(payload[len(payload)-1:])
+		} else if next.operation.Kind == command.KindStaleRead {
+			text += "?"
+		}
+		if next.operation.Participation != nil {
+			text = "[" + text + "]"
 		}
 		actual = append(actual, text)
 	}
@@ -75,7 +82,7 @@ func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(NewMovedReply
 
 func (s *slotScript) expectReply(line, prefix string) {
 	s.t.Helper()
-	for len(s.completions) > 0 {
+	for s.runDeferredSteps(); len(s.completions) > 0; {
 		s.completions[0].done(s.completions[0].reply)
 		s.completions = s.completions[1:]
 	}
@@ -86,8 +93,8 @@ func (s *slotScript) expectReply(line, prefix string) {
 
 func (s *slotScript) expectIdle() {
 	s.t.Helper()
-	if len(s.flows) > 0 || len(s.holds) > 0 || len(s.multiSlotReads) > 0 || s.requestBytes != 0 {
-		s.t.Errorf("%d flows, %d holds, %d keys of reads and %d bytes remain", len(s.flows), len(s.holds), len(s.multiSlotReads), s.requestBytes)
+	if s.runDeferredSteps(); len(s.flows) > 0 || len(s.holds) > 0 || len(s.spanningReads) > 0 || s.requestBytes != 0 {
+		s.t.Errorf("%d flows, %d holds, %d sessions with reads and %d bytes remain", len(s.flows), len(s.holds), len(s.spanningReads), s.requestBytes)
 	}
 }
 
@@ -149,36 +156,37 @@ func TestOvertakenReadIsRefused(t *testing.T) {
 	s.expectIdle()
 }
 
-// The write of d runs at the former owner of a, so the read of d cannot be repeated after it.
+func (s *slotScript) returnSent(index int) { s.sent[index].done(NewReturnedReply(ReplyNoQuorum)) }
+
+// The former owner of a returns the write of d, and answers the read of d that follows the MGET.
 func TestReadOfSeveralSlotsSurvivesMoveBesideOtherCommands(t *testing.T) {
-	for _, answerOrder := range [][]int{{0, 1, 2, 3, 4}, {4, 2, 0, 1, 3}, {0, 4, 3, 2, 1}, {1, 2, 4, 3, 0}} {
+	for _, answerOrder := range [][]int{{0, 1, 2, 3}, {1, 0, 3, 2}, {3, 1, 2, 0}, {0, 3, 1, 2}} {
 		s := newSlotScript(t)
-		s.submitLines("SET a 1", "MGET a d a", "SET d 2")
-		s.expectSent("1:a=1", "1:ada", "1:d", "1:aa", "1:d=2")
+		s.submitLines("SET a 1", "MGET a d a", "GET d", "SET d 2")
+		s.expectSent("1:a=1", "1:ada", "1:d", "1:d=2")
 		for _, index := range answerOrder {
-			if reply, isExecuted := map[int]string{2: "*1\r\n+d\r\n", 4: "+OK\r\n"}[index]; isExecuted {
-				s.answerSent(index, reply)
-			} else {
-				s.refuseAsMoved(index)
-			}
+			[]func(int){s.refuseAsMoved, s.refuseAsMoved, func(index int) { s.answerSent(index, "+early\r\n") }, s.returnSent}[index](index)
+			s.runDeferredSteps()
 		}
-		s.expectSent("0:a=1", "0:aa")
-		s.answerSent(5, "+OK\r\n")
-		s.answerSent(6, "*2\r\n+a\r\n+a\r\n")
+		s.expectSent("0:a=1", "1:d", "0:aa", "1:d", "1:d=2")
+		for index, reply := range []string{"+OK\r\n", "*1\r\n+d\r\n", "*2\r\n+a\r\n+a\r\n", "+d\r\n", "+OK\r\n"} {
+			s.answerSent(4+index, reply)
+		}
 		s.expectReply("MGET a d a", "*3\r\n+a\r\n+d\r\n+a\r\n")
 		s.expectReply("SET a 1", "+OK")
+		s.expectReply("GET d", "+d")
 		s.expectReply("SET d 2", "+OK")
 		s.expectIdle()
 	}
 }
 
-func TestReadOfSeveralSlotsIsSentOnceWithoutLaterCommandOnItsKeys(t *testing.T) {
+func TestReadOfSeveralSlotsIsSentOnce(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("MGET a d", "SET {a}other 1")
 	s.expectSent("1:ad", "1:{a}other=1")
-	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
 	s.submitLines("SET d 2")
 	s.expectSent("1:d=2")
+	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
 	s.expectReply("MGET a d", "*2")
 }
 

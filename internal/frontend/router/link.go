@@ -208,7 +208,9 @@ func (c *core) observeHeader(l *link, received *header) {
 	if len(received.served) > 0 {
 		l.served = append(l.served[:0], received.served...)
 	}
-	c.recordKeyCounts(received.keyCounts)
+	if c.recordKeyCounts(received.keyCounts); received.hasPieces {
+		c.recordPieces()
+	}
 }
 
 func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Duration) {

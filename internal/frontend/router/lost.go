@@ -22,7 +22,7 @@ type lostWrite struct {
 func (c *core) deferUnknownReply(r *request) {
 	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation)})
 	c.requestBytes += getChargedBytes(&r.operation)
-	c.recordUnknownWrite(r, math.MaxUint64)
+	c.recordUnknownWrite(r.flow.key.session, &r.task, math.MaxUint64)
 	c.finishRequest(r)
 }
 

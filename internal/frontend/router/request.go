@@ -28,12 +28,14 @@ const (
 	stateAnswered
 )
 
-// requester is where a reply goes: to done, or else over link.
+// requester is where a reply goes: to done, over link, or to receiveReply.
 type requester struct {
-	done      func(reply []byte)
-	link      *link
-	peerToken token
-	number    requestNumber
+	// receiveReply runs inside the core, and must not modify a flow.
+	receiveReply func(Reply)
+	done         func(reply []byte)
+	link         *link
+	peerToken    token
+	number       requestNumber
 	// isAddressed is set if the requester has chosen the partition.
 	isAddressed bool
 	// mayPassOn is set if the peer of link lets this node pass the operation to another node of its site.
@@ -62,10 +64,11 @@ type request struct {
 
 	flow *flow // nil once the request has left its flow
 	next *request
-	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there, or was
-	// replaced by splitEarlierReads; its reply is then ignored.
+	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there; its reply is then ignored.
 	hold    *hold
 	isMoved bool
+	// transaction is nil unless the request is a piece of one that started at this node.
+	transaction *transaction
 	// refusalData is the Reply.Data with which a replica last returned the request, or empty.
 	refusalData string
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.

@@ -49,6 +49,8 @@ type Local interface {
 	IsServing() bool
 	// GetKeyCount returns a recent number of the replica's keys. It is called with the router's lock held.
 	GetKeyCount() int64
+	// HasPieces reports whether the replica may have executed a piece of a transaction. It is called with the router's lock held.
+	HasPieces() bool
 }
 
 // Options configures a Router.
@@ -190,6 +192,9 @@ func (r *Router) lockCore() *core {
 // without the lock, so they may call the router.
 func (r *Router) unlockCore() {
 	c := r.core
+	if len(c.deferredSteps) > 0 {
+		c.runDeferredSteps()
+	}
 	if hasThrottles := len(c.throttles) > 0; hasThrottles != r.hasThrottles.Load() {
 		r.hasThrottles.Store(hasThrottles)
 	}

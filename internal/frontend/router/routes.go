@@ -44,6 +44,9 @@ func (c *core) selectRoute(f *flow) route {
 		// If the sender has another placement, passing the request on could return it there.
 		return route{local: ownSite.local}
 	}
+	if f.hasRemotePieces() && f.route.isServing(partition) { // The flow would otherwise drain between each piece and the next request.
+		return f.route
+	}
 	c.useLink(ownSite.link)
 	if !f.isForwarded && !ownSite.isServing(partition) {
 		if c.isOpening(ownSite.link) {

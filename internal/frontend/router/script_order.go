@@ -35,22 +35,7 @@ func appendSlotMarkers(operation *command.Operation, marksOperations, marksScrip
 
 // needsOrder is that condition for two operations that have their Claims.
 func needsOrder(a, b *command.Operation) bool {
-	return order.HasCommonKey(a.Keys, b.Keys) || a.HasScript && claimsSlot(b, a.Slot) || b.HasScript && claimsSlot(a, b.Slot)
-}
-
-func claimsSlot(operation *command.Operation, slot uint16) bool {
-	return slices.ContainsFunc(operation.Claims, func(run slotmap.Run) bool { return run.First <= slot && slot <= run.Last })
-}
-
-// splitReadsBeforeScript is splitEarlierReads for all keys in the slot of script.
-func (c *core) splitReadsBeforeScript(session Session, script *command.Operation) {
-	var keys []order.KeyHash
-	if f := c.flows[flowKey{session, script.Partition}]; f != nil {
-		for r := f.first; r != nil; r = r.next {
-			if r.hasSeveralSlots() && claimsSlot(&r.operation, script.Slot) {
-				keys = append(keys, r.operation.Keys[0])
-			}
-		}
-	}
-	c.splitEarlierReads(session, keys)
+	return order.HasCommonKey(a.Keys, b.Keys) || (a.HasScript || b.HasScript) && slices.ContainsFunc(a.Claims, func(run slotmap.Run) bool {
+		return slices.ContainsFunc(b.Claims, func(other slotmap.Run) bool { return run.First <= other.Last && other.First <= run.Last })
+	})
 }

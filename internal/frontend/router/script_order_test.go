@@ -35,8 +35,11 @@ func TestOperationOvertakenInTheSlotOfAScriptIsRefused(t *testing.T) {
 	}
 }
 
-func TestScriptSplitsEarlierReadOfSeveralSlots(t *testing.T) {
+func TestScriptStaysBehindMovedReadOfSeveralSlots(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("MGET a d", "EVAL return 1 {d}b 2")
-	s.expectSent("1:ad", "1:d", "1:a", "1:{d}b=2")
+	s.expectSent("1:ad", "1:{d}b=2")
+	s.refuseAsMoved(0)
+	s.returnSent(1)
+	s.expectSent("1:d", "0:a", "1:{d}b=2")
 }

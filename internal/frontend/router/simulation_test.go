@@ -83,6 +83,8 @@ type simulatedNode struct {
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
 
+func (*simulatedNode) HasPieces() bool { return false }
+
 func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 
 func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func(Reply)) {

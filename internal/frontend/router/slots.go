@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // For replicaStartTimeout, a new router assumes that a reachable replica which has not served yet is about to. Clients
@@ -18,8 +19,10 @@ type slotRouting struct {
 	owners    []slotmap.Run
 	holds     map[Session]*hold
 	taskCount uint64
-	// multiSlotReads has each key of the unanswered requests for which hasSeveralSlots holds and isMoved does not.
-	multiSlotReads map[sessionKey]*request
+	// hasPieces is set once any node is known to have started or executed a transaction across partitions.
+	hasPieces bool
+	// spanningReads has the latest unfinished read of each session and key.
+	spanningReads map[Session]map[order.KeyHash]*spanningRead
 	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.
 	isInterrupted, hasServed map[slotmap.PartitionID]bool
 }
@@ -99,66 +102,87 @@ func (c *core) mergeTable(table slotmap.Table) bool {
 			}
 		}
 	}
+	for _, h := range c.holds {
+		if h.spansSlots {
+			c.awaitDependentRequests(h)
+		}
+	}
 	return true
 }
 
 // routeTask sends a task of this node's client to the owners of its slots.
 func (c *core) routeTask(session Session, t *task) {
-	operation := &t.operation
-	if !operation.MaySpanSlots() {
+	if len(c.spanningReads) > 0 {
+		c.orderEarlierReads(session, t)
+	}
+	switch operation := &t.operation; {
+	case operation.Watch > command.UnwatchedPart: // Its watch may be at a former owner.
+		c.sendReply(t.requester, ReplyChanged)
+	case operation.IsMultiSlot:
+		c.routeMultiSlotTask(session, t)
+	case operation.MaySpanSlots():
+		c.routeSplitRead(session, t)
+	default:
 		operation.Claims = c.owners[operation.Slot : operation.Slot+1]
 		operation.Partition = operation.Claims[0].Owner
 		c.startOrHoldTask(session, t)
-		return
 	}
-	c.startParts(session, t, command.SplitRead, c.table)
 }
 
-// startParts divides the read of t by split, and answers it with the merged replies of the parts.
-func (c *core) startParts(session Session, t *task, split func(command.Operation, slotmap.Table) ([]command.Operation, []uint16, error), table slotmap.Table) {
-	parts, partIndexes, err := split(t.operation, table)
-	if err != nil {
+func (c *core) routeSplitRead(session Session, t *task) {
+	switch parts, partIndexes, err := command.SplitRead(t.operation, c.table); {
+	case err != nil:
 		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
-		return
+	case len(parts) > 1 && t.operation.Kind == command.KindRead && t.operation.Watch == 0:
+		c.startSpanningRead(&spanningRead{task: *t, session: session, parts: parts, partIndexes: partIndexes})
+	default:
+		c.startParts(session, t, parts, partIndexes)
 	}
-	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
-		c.startOrHoldTask(session, &task{
-			operation: parts[index], requester: requester{done: done}, submitTime: t.submitTime, deadline: t.deadline, index: t.index,
-		})
+}
+
+// startParts takes the results of command.SplitRead, and answers t with the merged replies of the parts.
+func (c *core) startParts(session Session, t *task, parts []command.Operation, partIndexes []uint16) {
+	to, sendMerged := t.requester, t.requester.done
+	if to.receiveReply != nil {
+		sendMerged = func(merged []byte) { to.receiveReply(NewExecutedReply(merged)) }
 	}
+	for index, done := range newPartCallbacks(len(parts), partIndexes, sendMerged) {
+		parts[index].Watch = t.operation.Watch
+		part := t.deriveTask(parts[index], nil)
+		if part.requester.done = done; to.receiveReply != nil {
+			part.requester.receiveReply = func(reply Reply) { done(reply.Data) }
+		}
+		c.startOrHoldTask(session, part)
+	}
+}
+
+func (c *core) isOwnerKnown(operation *command.Operation) bool {
+	return operation.Claims[0].Version != 0 && c.placement.HasPartition(operation.Partition)
 }
 
 func (c *core) startOrHoldTask(session Session, t *task) {
-	if len(c.multiSlotReads) > 0 {
-		c.splitEarlierReads(session, t.operation.Keys)
-		if t.operation.HasScript {
-			c.splitReadsBeforeScript(session, &t.operation)
-		}
-	}
-	isOwnerKnown := t.operation.Claims[0].Version != 0 && c.placement.HasPartition(t.operation.Partition)
-	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].conflictsWith(&t.operation)) {
+	if c.isOwnerKnown(&t.operation) && (len(c.holds) == 0 || !c.holds[session].conflictsWith(&t.operation)) {
 		c.startRequest(session, t)
 	} else {
 		c.holdTask(session, t)
 	}
 }
 
-// handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
-func (c *core) handleMovedReply(r *request, reply Reply) Reply {
+// mergeMovedSlots takes a reply with OutcomeMoved.
+func (c *core) mergeMovedSlots(r *request, reply Reply) {
 	if !c.table.Supersedes(r.operation.Claims) {
 		if table, err := slotmap.DecodeTable(reply.Data); err == nil {
 			c.mergeTable(table)
 		}
 	}
-	if r.hold == nil { // The table was malformed, or did not supersede the claims.
+}
+
+// handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
+func (c *core) handleMovedReply(r *request, reply Reply) Reply {
+	if c.mergeMovedSlots(r, reply); r.hold == nil { // The table was malformed, or did not supersede the claims.
 		return ReplyNoQuorum
 	}
-	if !r.isMoved {
-		if r.hasSeveralSlots() {
-			c.removeMultiSlotRead(r)
-		}
-		r.isMoved = true
-		c.holdTask(r.flow.key.session, &r.task)
-	}
+	r.isMoved = true
+	c.holdForResending(r.flow.key.session, r.task)
 	return reply
 }

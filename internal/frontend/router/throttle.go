@@ -133,7 +133,7 @@ func (c *core) adjustCredits(r *request, reply Reply) {
 		t.lastAcceptanceTime = c.now
 	}
 	switch {
-	case reply.Outcome == replica.OutcomeOverloaded && r.wasLateAtSubmission():
+	case reply.Outcome == replica.OutcomeOverloaded && (r.wasLateAtSubmission() || r.transaction != nil): // Another participant may have refused a piece.
 	case reply.Outcome == replica.OutcomeOverloaded && r.needsCredit():
 		if t == nil {
 			t = c.startThrottle(r.operation.Partition)

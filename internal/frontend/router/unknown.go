@@ -11,15 +11,20 @@ import (
 // A write that got ReplyUnknown may still run on its route, after anything that takes another route. So no task of its
 // session and keys that the router had by then is handed over, wherever it has waited. Connection covers later tasks.
 
+type sessionKey struct {
+	session Session
+	key     order.KeyHash
+}
+
 // replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
 var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 
-// recordUnknownWrite blocks the keys of r for its connection, and for the tasks of its session through lastIndex.
-func (c *core) recordUnknownWrite(r *request, lastIndex uint64) {
-	keys := listRecordedKeys(&r.operation)
-	c.blockSessionKeys(r.flow.key.session, keys, lastIndex)
-	if r.requester.connection != nil {
-		r.requester.connection.BlockKeys(keys)
+// recordUnknownWrite blocks the keys of t for its connection, and for the tasks of its session through lastIndex.
+func (c *core) recordUnknownWrite(session Session, t *task, lastIndex uint64) {
+	keys := listRecordedKeys(&t.operation)
+	c.blockSessionKeys(session, keys, lastIndex)
+	if t.requester.connection != nil {
+		t.requester.connection.BlockKeys(keys)
 	}
 }
 

@@ -20,7 +20,7 @@ func buildDisjointReads(readCount int) (lines []string) {
 	return lines
 }
 
-func TestDisjointReadsOfSeveralSlotsAreNotCountedAsSplit(t *testing.T) {
+func TestReadsOfSeveralSlotsCountByTheirKeys(t *testing.T) {
 	const expectedCount = maxInFlightCount/(1+disjointKeyCount/16) + 1
 	backend := newManualBackend()
 	server := startServerWithBackend(t, backend)
@@ -34,24 +34,5 @@ func TestDisjointReadsOfSeveralSlotsAreNotCountedAsSplit(t *testing.T) {
 	server.waitUntilBlocked(func(*pipeline) bool { return len(backend) >= expectedCount })
 	if len(backend) != expectedCount {
 		t.Errorf("%d reads are in flight, expected %d", len(backend), expectedCount)
-	}
-}
-
-func TestCommandThatWouldSplitManyReadsWaitsForThem(t *testing.T) {
-	const readCount = maxInFlightCount/(1+disjointKeyCount) + 1
-	for name, operationCount := range map[string]int{"EXISTS": 1, "WATCH": readCount} {
-		backend := newManualBackend()
-		server := startServerWithBackend(t, backend)
-		words := []string{name}
-		for index := range readCount {
-			words = append(words, fmt.Sprint(index, ":0"))
-		}
-		server.connectClient().sendCommands(append(buildDisjointReads(readCount), strings.Join(words, " "))...)
-		server.waitUntilBlocked(func(*pipeline) bool { return len(backend) >= readCount })
-		if len(backend) != readCount {
-			t.Fatalf("%s: %d operations are in flight, expected %d", name, len(backend), readCount)
-		}
-		(<-backend)(replyOK)
-		waitUntil(t, name+" is submitted", func() bool { return len(backend) == readCount-1+operationCount })
 	}
 }

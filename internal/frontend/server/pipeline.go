@@ -2,7 +2,6 @@ package server
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -38,9 +37,6 @@ type pipeline struct {
 	isInputClosed       bool          // no request will be appended
 	isAborted           bool          // no reply will be sent
 	hasDroppedPush      bool          // see appendPush
-	// multiSlotReads has the multiSlotKeys of every request. hasMultiSlotReads saves the lock while it is nil.
-	multiSlotReads    map[order.KeyHash]*request
-	hasMultiSlotReads atomic.Bool
 }
 
 func newPipeline(budget *memoryBudget) *pipeline {
@@ -109,9 +105,6 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 		r.reservedBytes = recordedReplyBytes
 		p.reservedBytes += r.reservedBytes
 		p.setBufferedBytesLocked(p.bufferedBytes)
-	}
-	if r.multiSlotKeys != nil {
-		p.addMultiSlotReadLocked(r)
 	}
 	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
@@ -208,9 +201,6 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		r.isComplete = r.fanOut.pendingCount == 0
 	}
 	if r.isComplete {
-		if r.multiSlotKeys != nil {
-			p.removeMultiSlotReadLocked(r)
-		}
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost

@@ -241,20 +241,3 @@ func TestStoredLengthsLimitOperationsInFlight(t *testing.T) {
 		}
 	}
 }
-
-func TestReadOfSeveralSlotsCountsOneOperationForEachKey(t *testing.T) {
-	const keyCount, expectedCount = 1000, maxInFlightCount/1000 + 1
-	backend := newManualBackend()
-	server := startServerWithBackend(t, backend)
-	words := []string{"MGET"}
-	for index := range keyCount {
-		words = append(words, strconv.Itoa(index))
-	}
-	server.connectClient().sendCommands(slices.Repeat([]string{strings.Join(words, " ")}, expectedCount+1)...)
-	server.waitUntilBlocked(func(*pipeline) bool { return len(backend) >= expectedCount })
-	if len(backend) != expectedCount {
-		t.Fatalf("%d reads are in flight, expected %d", len(backend), expectedCount)
-	}
-	(<-backend)(replyOK)
-	waitUntil(t, "the last read is submitted", func() bool { return len(backend) == expectedCount })
-}

@@ -40,8 +40,6 @@ type request struct {
 	isComplete    bool
 	reply         []byte
 	bufferedBytes int
-	// multiSlotKeys are the keys of an unanswered read of several slots, until a later operation shares one.
-	multiSlotKeys []order.KeyHash
 	// extraPartCount is how many more operations in flight such a read counts as.
 	extraPartCount int
 

@@ -59,9 +59,9 @@ func TestAnsweredRequestsBehindAnUnansweredOneStayWithinTheRouterBound(t *testin
 	client.expectReplies(slices.Repeat([]string{"OK"}, readCount+1)...)
 }
 
-func TestPartsOfSplitReadsStayWithinTheRouterBound(t *testing.T) {
+func TestReadsOfSeveralSlotsStayWithinTheRouterBound(t *testing.T) {
 	const keyBytes = 4000
-	const readCount = smallRouterBytes / (2*2*keyBytes + 3*512) // The router holds a read and its two parts.
+	const readCount = smallRouterBytes / (2*keyBytes + 2*512) // The router holds the two parts of a read.
 	backend := newManualBackend()
 	server := startSmallHeapServer(t, backend)
 	line := "MGET {a}" + strings.Repeat("k", keyBytes) + " {b}" + strings.Repeat("k", keyBytes)

@@ -9,6 +9,9 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
+// spanningKeysPerOperation keys of a read of several slots count as one operation in flight. That bounds their entries in the router.
+const spanningKeysPerOperation = 16
+
 // submitCommand compiles and submits a data command. After an error nothing has been queued.
 func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) error {
 	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
@@ -63,7 +66,6 @@ func (c *connection) waitForCapacity() bool {
 }
 
 func (c *connection) submitOperation(operation command.Operation, needsArrayHeader bool) {
-	c.chargeSplitReads(operation.Keys)
 	if !c.waitForCapacity() {
 		c.queueReply(router.ReplyOverloaded.Data)
 		return
@@ -81,9 +83,6 @@ func (c *connection) submitOperation(operation command.Operation, needsArrayHead
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
-	for index := range operations {
-		c.chargeSplitReads(operations[index].Keys)
-	}
 	if !c.waitForCapacity() {
 		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
@@ -116,7 +115,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)
 		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {
-			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
+			r.extraPartCount += len(operation.Keys) / spanningKeysPerOperation
 		}
 	}
 	recordedBytes := c.server.replySizes.predictSize(r, &operations[0])

@@ -116,8 +116,15 @@ func (t *transaction) compactFailedWatches() {
 
 func getWatchedBytes(keyLength int) int { return 2 * (keyLength + itemOverheadBytes) }
 
-// hasFailedWatch reports whether a removed watch could have guarded a transaction on slot.
-func (t *transaction) hasFailedWatch(slot uint16) bool {
+// hasFailedWatch reports whether a removed watch could have guarded a transaction on one of the slots of operation.
+func (t *transaction) hasFailedWatch(operation *command.Operation) bool {
+	if !operation.IsMultiSlot || t.failedKeyCount == 0 && len(t.failedSlots) == 0 {
+		return t.hasFailedWatchInSlot(operation.Slot)
+	}
+	return slices.ContainsFunc(command.ListSlots(operation.Payload), t.hasFailedWatchInSlot)
+}
+
+func (t *transaction) hasFailedWatchInSlot(slot uint16) bool {
 	for key, hasFailed := range t.watchedKeys {
 		if hasFailed && slotmap.GetSlot([]byte(key)) == slot {
 			return true
@@ -299,7 +306,7 @@ func (c *connection) submitTransaction() error {
 		compile = (*command.Transaction).CompileAsRead
 	}
 	operation, err := compile(c.transaction.commands, watches)
-	if err == nil && c.transaction.hasFailedWatch(operation.Slot) {
+	if err == nil && c.transaction.hasFailedWatch(&operation) {
 		return errEarlierWatch
 	}
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {

@@ -1,0 +1,155 @@
+package router
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+)
+
+// An MGET or EXISTS on several partitions must not show half of a transaction. Until the cluster has run one, its parts
+// are sent at once, and a partition that has executed a piece refuses them. Afterwards each partition first starts a watch
+// of its keys, and the parts are sent once all have. A part whose keys have changed since is refused, and the whole
+// read then runs as a transaction. See journal/design/transaction-routing.md.
+
+// ReplyChanged is that refusal. A client gets it only if the read can no longer run in the order of its connection.
+var ReplyChanged = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
+
+// spanningRead is such a read, until it is answered or becomes a transaction.
+type spanningRead struct {
+	task
+	session     Session
+	parts       []command.Operation
+	partIndexes []uint16
+	// isOvertaken means that a later operation of the session on its keys has started.
+	isOvertaken           bool
+	hasFailed, isFinished bool
+}
+
+// recordPieces tells all peers that the cluster has transactions across partitions.
+func (c *core) recordPieces() {
+	if !c.hasPieces {
+		c.hasPieces = true
+		for _, l := range c.links {
+			c.scheduleHeartbeat(l)
+		}
+	}
+}
+
+func (c *core) startSpanningRead(read *spanningRead) {
+	for index := 0; index < len(c.ownSiteRoutes) && !c.hasPieces; index++ {
+		if local := c.ownSiteRoutes[index].local; local != nil && local.HasPieces() {
+			c.recordPieces()
+		}
+	}
+	if c.hasPieces && (!c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation)) {
+		c.holdTask(read.session, &read.task)
+		return
+	}
+	reads := c.spanningReads[read.session]
+	if reads == nil {
+		reads = make(map[order.KeyHash]*spanningRead, len(read.operation.Keys))
+		c.spanningReads[read.session] = reads
+	}
+	for _, key := range read.operation.Keys {
+		reads[key] = read
+	}
+	if c.hasPieces {
+		c.startWatches(read)
+	} else {
+		c.startReadParts(read, command.UnwatchedPart)
+	}
+}
+
+func (c *core) startWatches(read *spanningRead) {
+	watch, pendingCount := command.UnwatchedPart+1+command.WatchID(rand.Int64()), len(read.parts)
+	receiveReply := func(reply Reply) {
+		if pendingCount--; reply.Outcome != replica.OutcomeExecuted {
+			c.failSpanningRead(read, reply)
+		} else if pendingCount == 0 {
+			c.deferredSteps = append(c.deferredSteps, func() { c.startReadParts(read, watch) })
+		}
+	}
+	for _, part := range read.parts {
+		part.Kind, part.Watch = command.KindStaleRead, watch
+		c.startRequest(read.session, read.deriveTask(part, receiveReply))
+	}
+}
+
+func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
+	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
+	for index := 0; index < len(read.parts) && !read.isFinished; index++ {
+		read.parts[index].Watch = watch
+		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply Reply) {
+			if replies[index], pendingCount = reply, pendingCount-1; resp.Type(reply.Data[0]) == resp.TypeError {
+				c.failSpanningRead(read, reply)
+			} else if pendingCount == 0 && !read.hasFailed && c.removeSpanningRead(read) {
+				for index, done := range newPartCallbacks(len(replies), read.partIndexes, read.requester.done) {
+					c.sendReply(requester{done: done}, replies[index])
+				}
+			}
+		}))
+	}
+}
+
+func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
+	hasChanged := bytes.Equal(reply.Data, ReplyChanged.Data)
+	if read.hasFailed = true; hasChanged {
+		c.recordPieces()
+	}
+	if hasChanged && !read.isOvertaken {
+		c.deferredSteps = append(c.deferredSteps, func() { c.convertToTransaction(read) })
+	} else if c.removeSpanningRead(read) {
+		c.sendReply(read.requester, reply)
+	}
+}
+
+func (c *core) convertToTransaction(read *spanningRead) {
+	if c.removeSpanningRead(read) {
+		read.operation.IsMultiSlot = true
+		c.routeMultiSlotTask(read.session, &read.task)
+	}
+}
+
+// removeSpanningRead returns false if read was finished before.
+func (c *core) removeSpanningRead(read *spanningRead) bool {
+	if read.isFinished {
+		return false
+	}
+	reads := c.spanningReads[read.session]
+	for _, key := range read.operation.Keys {
+		if reads[key] == read {
+			delete(reads, key)
+		}
+	}
+	if read.isFinished = true; len(reads) == 0 {
+		delete(c.spanningReads, read.session)
+	}
+	return true
+}
+
+// orderEarlierReads precedes the start of t, after which no earlier read of its session and keys can be repeated in order.
+// So in a cluster with transactions, each of those becomes one now.
+func (c *core) orderEarlierReads(session Session, t *task) {
+	orderRead := func(read *spanningRead) {
+		if read != nil && read.index < t.index && c.hasPieces && !read.isOvertaken {
+			c.convertToTransaction(read)
+		} else if read != nil && read.index < t.index {
+			read.isOvertaken = true
+		}
+	}
+	reads := c.spanningReads[session]
+	for index := 0; index < len(t.operation.Keys) && len(reads) > 0; index++ {
+		orderRead(reads[t.operation.Keys[index]])
+	}
+	if t.operation.HasScript {
+		for key, read := range reads {
+			if orderRead(read); read.isOvertaken {
+				delete(reads, key)
+			}
+		}
+	}
+}

@@ -1,0 +1,204 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// immediateDispatchCount is the number of dispatches of a transaction after which each further one waits for a tick.
+const immediateDispatchCount = 3
+
+// transaction is an operation on several partitions. It has one piece in its session's flow of each. The pieces are
+// dispatched together, to one site, under a new ID each time. A refusal of any piece proves that no piece takes effect.
+type transaction struct {
+	task
+	session Session
+	// pieces has nil in place of each answered request.
+	pieces []*request
+	// pendingCount is the number of pieces without a reply. That of a lost write comes only at its deadline.
+	pendingCount  int
+	isAnswered    bool
+	dispatchCount int
+	dispatchTime  time.Duration
+}
+
+// routeMultiSlotTask starts t as one request if one partition owns its slots, and otherwise as a transaction.
+func (c *core) routeMultiSlotTask(session Session, t *task) {
+	groups, err := command.GroupKeysBySlot(t.operation.Payload)
+	if err != nil {
+		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
+		return
+	}
+	t.operation.Claims = make(slotmap.Table, 0, len(groups))
+	for _, group := range groups {
+		run := c.owners[group.Slot]
+		run.First, run.Last = group.Slot, group.Slot
+		t.operation.Claims = t.operation.Claims.Append(run)
+	}
+	parts := command.SplitByOwner(groups, c.table)
+	isThrottled := func(part command.Operation) bool { return c.shouldRefuse(session.Number, part.Slot) }
+	switch {
+	case !c.areOwnersKnown(parts) || c.holds[session].conflictsWith(&t.operation):
+		c.holdTask(session, t)
+	case len(parts) == 1:
+		t.operation.Partition = parts[0].Partition
+		c.startRequest(session, t)
+	case len(c.throttles) > 0 && slices.ContainsFunc(parts, isThrottled):
+		c.sendReply(t.requester, ReplyOverloaded)
+	default:
+		c.startTransaction(&transaction{task: *t, session: session, pendingCount: len(parts)}, parts)
+	}
+}
+
+func (c *core) areOwnersKnown(parts []command.Operation) bool {
+	for index := range parts {
+		if !c.isOwnerKnown(&parts[index]) {
+			return false
+		}
+	}
+	return len(parts) > 0
+}
+
+func (c *core) startTransaction(t *transaction, parts []command.Operation) {
+	c.recordPieces()
+	command.ConvertToPieces(parts, &t.operation, rand.Uint64())
+	receiveReply := func(reply Reply) { c.receivePieceReply(t, reply) }
+	for _, part := range parts {
+		piece := c.addRequest(t.session, t.deriveTask(part, receiveReply))
+		piece.transaction, t.pieces = t, append(t.pieces, piece)
+	}
+	c.scheduleTransaction(t)
+}
+
+// deriveTask returns a task with the order and the deadline of t.
+func (t *task) deriveTask(operation command.Operation, receiveReply func(Reply)) *task {
+	operation.ResendCount = t.operation.ResendCount
+	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index}
+}
+
+// receivePieceReply answers t with its first result or refusal, or else with ReplyUnknown after the last piece.
+func (c *core) receivePieceReply(t *transaction, reply Reply) {
+	if t.pendingCount--; t.isAnswered || reply.Outcome == replica.OutcomeUnknown && t.pendingCount > 0 {
+		return
+	}
+	if t.isAnswered = true; reply.Outcome == replica.OutcomeUnknown {
+		c.recordUnknownWrite(t.session, &t.task, c.taskCount)
+	}
+	c.sendReply(t.requester, reply)
+}
+
+func (c *core) removePiece(r *request) {
+	r.transaction.pieces[slices.Index(r.transaction.pieces, r)] = nil
+	c.scheduleTransaction(r.transaction)
+}
+
+func (c *core) scheduleTransaction(t *transaction) {
+	c.deferredSteps = append(c.deferredSteps, func() { c.advanceTransaction(t) })
+}
+
+// runDeferredSteps runs the steps that involve several flows, and so must not interrupt a step of one.
+func (c *core) runDeferredSteps() {
+	for index := 0; index < len(c.deferredSteps); index++ {
+		c.deferredSteps[index]()
+	}
+	clear(c.deferredSteps)
+	c.deferredSteps = c.deferredSteps[:0]
+}
+
+func (c *core) advanceTransaction(t *transaction) {
+	switch {
+	case slices.Contains(t.pieces, nil):
+		c.refusePieces(t, ReplyNoQuorum)
+	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.state != stateWaiting }):
+	case slices.ContainsFunc(t.pieces, (*request).mustEnterHold):
+		c.holdForResending(t.session, t.task)
+		for _, r := range t.pieces {
+			r.isMoved = true
+		}
+		c.refusePieces(t, Reply{})
+	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.flow.firstWaiting != r || r.flow.returnedCount > 0 }):
+	case slices.ContainsFunc(t.pieces, c.isBehindUnknownWrite):
+		c.refusePieces(t, replyBehindUnknown)
+	case t.dispatchCount >= immediateDispatchCount && c.now-t.dispatchTime < tickInterval:
+	default:
+		c.dispatchTransaction(t)
+	}
+}
+
+// refusePieces answers the pieces that no replica holds.
+func (c *core) refusePieces(t *transaction, refusal Reply) {
+	for _, r := range t.pieces {
+		if r != nil && r.state != stateOutstanding {
+			c.scheduleHold(r.hold)
+			c.answerRequest(r, refusal)
+			c.advanceFlow(r.flow)
+		}
+	}
+}
+
+// dispatchTransaction needs each piece to be the first waiting request of its flow.
+func (c *core) dispatchTransaction(t *transaction) {
+	remote, hasSite := c.selectSite(t)
+	getRoute := func(r *request) route {
+		if remote != nil {
+			return route{link: remote}
+		}
+		return c.getOwnSiteRoute(r.flow.key.partition)
+	}
+	switch {
+	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
+		c.refusePieces(t, ReplyNoQuorum)
+	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(getRoute(r)) }):
+	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
+		c.refusePieces(t, ReplyOverloaded)
+	default:
+		t.dispatchCount, t.dispatchTime = t.dispatchCount+1, c.now
+		participation := &command.Participation{TransactionID: rand.Uint64() | 1, Partitions: t.pieces[0].operation.Participation.Partitions}
+		for _, r := range t.pieces {
+			r.flow.route, r.operation.Participation = getRoute(r), participation
+			r.flow.outstandingPieceCount++
+			c.dispatchRequest(r)
+			r.flow.advanceFirstWaiting()
+			c.advanceFlow(r.flow)
+		}
+	}
+}
+
+// selectSite returns the link to a site that serves all participants, or nil for this site.
+func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
+	isServedHere, isOpening := true, false
+	for _, r := range t.pieces {
+		partition := r.flow.key.partition
+		ownSite := c.getOwnSiteRoute(partition)
+		c.useLink(ownSite.link)
+		switch {
+		case c.isOpening(ownSite.link):
+			isOpening = true
+		case !ownSite.isServing(partition):
+			c.requestPartition(partition)
+			isServedHere = false
+		}
+	}
+	if isServedHere {
+		return nil, !isOpening
+	}
+	servesAll := func(l *link) bool {
+		return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !route{link: l}.isServing(r.flow.key.partition) })
+	}
+	for _, r := range t.pieces { // Another link would make the flow drain.
+		if f := r.flow; f.hasRemotePieces() && servesAll(f.route.link) {
+			return f.route.link, true
+		}
+	}
+	if index := slices.IndexFunc(c.remoteLinks, servesAll); index >= 0 {
+		return c.remoteLinks[index], true
+	}
+	return nil, false
+}
+
+func (f *flow) hasRemotePieces() bool { return f.outstandingPieceCount > 0 && f.route.isRemote() }

@@ -1,0 +1,135 @@
+package partition
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// multiSlotState is the part of a Partition for operations on several slots. The zero value is ready for use.
+type multiSlotState struct {
+	watches        map[command.WatchID]readWatch
+	refusals       map[router.Session]*refusedKeys
+	nextExpiryTime time.Duration
+}
+
+// readWatch belongs to this partition's part of a read of several partitions.
+type readWatch struct {
+	*replica.ReadWatch
+	startTime time.Duration
+}
+
+// refusedKeys are those of a session's operations that its router will send again. Later operations on them, which it sent
+// before it knew that, are returned too. The router would otherwise have to refuse the earlier ones as overtaken.
+type refusedKeys struct {
+	keys        map[order.KeyHash]bool
+	hasScript   bool
+	resendCount uint8
+	startTime   time.Duration
+}
+
+var replyWatchStarted = router.NewExecutedReply([]byte(resp.OK))
+
+func (s *submission) startsWatch() bool {
+	return s.operation.Watch != 0 && s.operation.Kind == command.KindStaleRead
+}
+
+func (p *Partition) startReadWatch(submitted *submission) {
+	operation, m := &submitted.operation, &p.multiSlot
+	p.endReadWatch(operation.Watch) // A router may send a read twice.
+	watch := p.replica.StartReadWatch(replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims})
+	if watch == nil {
+		submitted.done(router.ReplyChanged)
+		return
+	}
+	if m.watches == nil {
+		m.watches = map[command.WatchID]readWatch{}
+	}
+	m.watches[operation.Watch] = readWatch{watch, p.now.Monotonic}
+	submitted.done(replyWatchStarted)
+}
+
+// endReadWatch reports whether a part that has just been evaluated may be inconsistent with the other parts.
+func (p *Partition) endReadWatch(id command.WatchID) (hasChanged bool) {
+	if id == command.UnwatchedPart {
+		return p.HasPieces()
+	}
+	watch, isWatched := p.multiSlot.watches[id]
+	delete(p.multiSlot.watches, id)
+	return !isWatched || p.replica.EndReadWatch(watch.ReadWatch)
+}
+
+// HasPieces implements router.Local.
+func (p *Partition) HasPieces() bool { return p.options.Machine.HasPieces() }
+
+// interceptResult returns finish, or for an operation on several slots a function that also checks its watch and records its refusal.
+func (p *Partition) interceptResult(submitted *submission, finish func(replica.Result)) func(replica.Result) {
+	spansSlots := submitted.operation.Participation != nil || submitted.operation.HasKeysInSeveralSlots()
+	if !spansSlots && submitted.operation.Watch == 0 {
+		return finish
+	}
+	session, operation := submitted.session, submitted.operation
+	return func(result replica.Result) {
+		if operation.Watch != 0 && p.endReadWatch(operation.Watch) {
+			result.Reply = router.ReplyChanged.Data
+		}
+		if spansSlots && (result.Outcome == replica.OutcomeMoved || result.Outcome == replica.OutcomeReturned) {
+			p.recordRefusal(session, &operation)
+		}
+		finish(result)
+	}
+}
+
+func (p *Partition) recordRefusal(session router.Session, operation *command.Operation) {
+	m := &p.multiSlot
+	if m.refusals == nil {
+		m.refusals = map[router.Session]*refusedKeys{}
+	}
+	if m.refusals[session] == nil {
+		m.refusals[session] = &refusedKeys{keys: map[order.KeyHash]bool{}, resendCount: operation.ResendCount, startTime: p.now.Monotonic}
+	}
+	refused := m.refusals[session]
+	refused.hasScript = refused.hasScript || operation.HasScript
+	for _, key := range operation.Keys {
+		refused.keys[key] = true
+	}
+}
+
+// followsRefusal reports whether submitted must be returned, because it would overtake an operation with refusedKeys.
+func (p *Partition) followsRefusal(submitted *submission) bool {
+	if len(p.multiSlot.refusals) == 0 {
+		return false
+	}
+	operation, refused := &submitted.operation, p.multiSlot.refusals[submitted.session]
+	isRefused := func(key order.KeyHash) bool { return refused.keys[key] }
+	if refused == nil || !refused.hasScript && !operation.HasScript && !slices.ContainsFunc(operation.Keys, isRefused) {
+		return false
+	}
+	if operation.ResendCount > refused.resendCount {
+		delete(p.multiSlot.refusals, submitted.session)
+		return false
+	}
+	p.recordRefusal(submitted.session, operation)
+	return true
+}
+
+// expireMultiSlotState removes what no unanswered request can need.
+func (p *Partition) expireMultiSlotState() {
+	m, oldestStartTime := &p.multiSlot, p.now.Monotonic-router.RequestTimeout
+	if p.now.Monotonic < m.nextExpiryTime {
+		return
+	}
+	m.nextExpiryTime = p.now.Monotonic + router.RequestTimeout/4
+	for id, watch := range m.watches {
+		if watch.startTime < oldestStartTime {
+			p.endReadWatch(id)
+		}
+	}
+	maps.DeleteFunc(m.refusals, func(_ router.Session, refused *refusedKeys) bool { return refused.startTime < oldestStartTime })
+}
