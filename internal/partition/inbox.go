@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 const (
@@ -26,10 +27,12 @@ type receivedMessage struct {
 
 // inputs is one batch of work for the loop.
 type inputs struct {
-	messages      []receivedMessage
-	submissions   []submission
-	calls         []func() // few: one for each store flush, snapshot, sweep proposal and administrative request
-	hasOverflowed bool     // an operation was refused
+	messages    []receivedMessage
+	submissions []submission
+	calls       []func() // few: one for each store flush, snapshot and administrative request
+	// sweeps are bounded by maxPendingSweeps. Unlike calls, they do not need the machine, so they delay no batch.
+	sweeps        []replica.Request
+	hasOverflowed bool // an operation was refused
 }
 
 // inbox passes inputs from other goroutines to the loop.
@@ -59,6 +62,13 @@ func (i *inbox) addMessage(received receivedMessage) {
 func (i *inbox) addCall(call func()) {
 	i.mutex.Lock()
 	i.queued.calls = append(i.queued.calls, call)
+	i.mutex.Unlock()
+	i.wakeLoop()
+}
+
+func (i *inbox) addSweep(sweep replica.Request) {
+	i.mutex.Lock()
+	i.queued.sweeps = append(i.queued.sweeps, sweep)
 	i.mutex.Unlock()
 	i.wakeLoop()
 }

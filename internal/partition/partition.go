@@ -240,6 +240,9 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	for _, call := range batch.calls {
 		call()
 	}
+	for _, sweep := range batch.sweeps {
+		p.replica.Submit(now, sweep)
+	}
 	for _, received := range batch.messages {
 		if err := p.replica.Receive(now, received.from, received.encoded); err != nil {
 			p.options.Logger.Error("dropped a replica message", "from", p.getNamedCluster().Sites[received.from].Name, "error", err)

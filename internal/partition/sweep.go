@@ -150,7 +150,5 @@ func (w *sweepWindow) acquireCost(ctx context.Context, cost int) bool {
 }
 
 func (p *Partition) proposeSweep(operation command.Operation, isMeasured bool, done func(replica.Result)) {
-	p.inbox.addCall(func() {
-		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, IsMeasured: isMeasured, Done: done})
-	})
+	p.inbox.addSweep(replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, IsMeasured: isMeasured, Done: done})
 }

@@ -24,7 +24,7 @@ func TestUnansweredSweepsAreBoundedByTheirKeys(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		p.proposeSweeps(ctx, scans, newWatchdog("sweep", time.Second))
-		if actual, expected := len(p.inbox.queued.calls), maxSweepCost/keyCount; actual != expected {
+		if actual, expected := len(p.inbox.queued.sweeps), maxSweepCost/keyCount; actual != expected {
 			t.Errorf("%d proposals of %d keys are unanswered; expected %d", actual, keyCount, expected)
 		}
 	})

@@ -121,10 +121,14 @@ func (r *Replica) NotifyExecuted(mayContinue bool) {
 	r.executor.reclaimBatch()
 	r.endBatch()
 	r.executor.startDeferredPrefetches()
+	isCheckpointDue := r.checkpoints.isDeferred
+	if isCheckpointDue && mayContinue && len(r.executor.nextWork.tasks) > 0 {
+		r.writeCheckpoint() // It omits the ended batch, so that the next one need not wait for finishBatch.
+	}
 	if mayContinue && !r.checkpoints.isDeferred && !r.offerBatch(r.executor.slicer.startTimeSlice()) {
 		r.executor.batch.workList, r.executor.nextWork = r.executor.nextWork, r.executor.batch.workList
 	}
-	if r.finishBatch(); r.checkpoints.isDeferred {
+	if r.finishBatch(); isCheckpointDue && !r.executor.isBatchRunning {
 		r.writeCheckpoint()
 	}
 	if wasInterrupted {

@@ -202,3 +202,13 @@ func TestRule8ReadInBatchFollowsItsPredecessor(t *testing.T) {
 		requireCondition(t, string(read.Reply) == "xp", "the second read follows the proposal of the first")
 	}
 }
+
+func TestDueCheckpointDoesNotDelayTheNextBatch(t *testing.T) {
+	_, b, _ := startTwoBatches(t, "x")
+	first := b.executor.batch.tasks[0]
+	b.writeCheckpoint()
+	b.RunBatch()
+	b.NotifyExecuted(true)
+	requireCondition(t, b.executor.isBatchRunning && !b.checkpoints.isDeferred, "the checkpoint is written, and the second batch starts")
+	requireCondition(t, b.state.checkpoint.Position.IsBefore(first.position), "the checkpoint is below the first batch")
+}

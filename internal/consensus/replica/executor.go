@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxBatchLength = 4096
+	// maxBatchLength small proposals take a third of the time slice of an offloaded batch, which is thus rarely interrupted.
+	maxBatchLength = 1024
 	// offloadedSliceCount lengthens the time slice of a batch that delays no vote, so that it outlasts a busy step.
 	offloadedSliceCount = 4
 	// taskGroupLength bounds the payloads that are decoded ahead, so that they fit the processor's cache.
@@ -121,6 +122,9 @@ func (x *executor) offerBatch(now, sliceEnd time.Duration, ignoresStore bool) bo
 	}
 	return x.isBatchRunning
 }
+
+// isInterruptionLikely reports whether the running batch is full, and a recent one has ended early.
+func (x *executor) isInterruptionLikely() bool { return x.isPaused && x.batchLimit < maxBatchLength }
 
 // resetBatch moves the work that has run to endedWork, and adapts batchLimit to its amount.
 func (x *executor) resetBatch(hasCandidates bool) {

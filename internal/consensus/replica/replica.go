@@ -193,7 +193,7 @@ func (r *Replica) processInputs(now Clock) {
 		}
 		if !r.executor.isBatchRunning {
 			r.executeAndAdvance()
-		} else if !r.executor.isPaused { // A full batch is likely to be interrupted.
+		} else if !r.executor.isInterruptionLikely() {
 			r.buildBatch()
 		}
 		r.completeReads()
