@@ -1,5 +1,5 @@
 // Package simnet is a TCP network in memory, for use under testing/synctest. It models delay, jitter, link rates,
-// socket buffers, cuts and slow start. It has no packet loss.
+// socket buffers, cuts, slow start and the delay of retransmissions.
 package simnet
 
 import (
@@ -26,6 +26,8 @@ type Condition struct {
 	Delay, MaxJitter time.Duration
 	// BytesPerSecond is shared by the connections of the link. 0 is unlimited.
 	BytesPerSecond int
+	// LossRate is the probability that a packet is lost. It then arrives a round trip late, and later packets wait for it.
+	LossRate float64
 	// IsCut keeps data in the sender's buffer.
 	IsCut bool
 	// HasSlowStart limits each connection to a congestion window and a pacing rate, at an MTU of 1,500.

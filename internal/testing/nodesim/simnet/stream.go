@@ -109,13 +109,16 @@ func (s *stream) sendSegment(now time.Time) {
 	if l.idleTime.Before(now) {
 		l.idleTime = now
 	}
-	if l.BytesPerSecond > 0 || l.HasSlowStart {
+	if l.BytesPerSecond > 0 || l.HasSlowStart || l.LossRate > 0 {
 		size = min(size, packetSize)
 	}
 	if l.BytesPerSecond > 0 {
 		l.idleTime = l.idleTime.Add(time.Duration(size) * time.Second / time.Duration(l.BytesPerSecond))
 	}
 	delay := l.Delay + time.Duration(l.random.Int64N(int64(l.MaxJitter)+1))
+	if l.LossRate > 0 && l.random.Float64() < l.LossRate {
+		delay += l.Delay + s.reverseLink.Delay
+	}
 	s.inFlight = append(s.inFlight, segment{size, l.idleTime.Add(delay), s.slowStart.deliveredCount})
 	s.nextSendTime, s.isEndSent = l.idleTime, size == 0
 	s.slowStart.sentCount += countPackets(size)
