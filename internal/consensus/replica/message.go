@@ -100,7 +100,7 @@ func (f format) serializeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.echoedResend)
 	codec.Unsigned(c, &h.echoedBarrier)
 	codec.Unsigned(c, &h.barrierEpoch)
-	codec.Bool(c, &h.hasBacklog)
+	codec.Flags(c, &h.hasBacklog, &h.hasFrequentLoss)
 	codec.Signed(c, &h.sendDelay, 0)
 	for site := range f.siteCount {
 		serializeCoarseDelay(c, &h.delayReport.Transits[site])

@@ -69,6 +69,8 @@ type header struct {
 	barrierEpoch  order.Epoch
 	hasBacklog    bool          // the sender holds data for the receiver that it has not sent yet
 	sendDelay     time.Duration // see getSendDelay and getForwardDelay
+	// hasFrequentLoss asks the receiver for fewer messages; see retransmissionDetector.
+	hasFrequentLoss bool
 }
 
 // observedVersion is the highest version seen from an incarnation, with the boot that showed it and its latest epoch.
@@ -337,7 +339,8 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		h.number, h.resendRequest, h.rejectedBoot, h.rejectedEpoch = p.sentNumber, p.resendRequest, p.rejectedBoot, p.rejectedEpoch
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
 		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
-		h.nextMessageDelay = r.cadence.activeIntervals[site] + r.cadence.activeFlushInterval
+		h.nextMessageDelay = max(r.cadence.activeIntervals[site], p.getMinMessageInterval()) + r.cadence.activeFlushInterval
+		h.hasFrequentLoss = p.retransmissions.hasFrequentLoss(r.now.Monotonic)
 		for index := range h.progressReports {
 			h.progressReports[index].sources = r.selectSources(r.epochs.getEpoch(h.progressReports[index].epoch), site)
 			p.requestedSources = h.progressReports[index].sources

@@ -82,8 +82,8 @@ func (r *Replica) canRelay(relay, source knowledge.Site) bool {
 	return relay != source && h.connected.Has(source) && !h.isBelowTruncationPosition && h.sendDelay == 0
 }
 
-// updateShortcuts gives each peer the relay, if any, through which its data arrives clearly sooner than on its own link.
-// Clock errors cancel in the comparison.
+// updateShortcuts gives each peer the relay, if any, through which its data arrives clearly sooner than on its own link,
+// or sooner than a retransmission if those are frequent. Clock errors cancel in the comparison.
 func (r *Replica) updateShortcuts() {
 	for site := range r.peers {
 		r.peers[site].shortcutSources = 0
@@ -94,6 +94,9 @@ func (r *Replica) updateShortcuts() {
 	for source := range r.links.getConnectedPeers().All() {
 		// The measured path includes a second sync, for which the synthesizer's model has no time.
 		best, lowest := source, r.peers[source].delay.GetTransit().Lowest-scheme.MinRelayGain*3/4
+		if p := &r.peers[source]; p.retransmissions.hasFrequentLoss(r.now.Monotonic) {
+			lowest += p.delay.GetRoundTrip()
+		}
 		for relay := range r.links.getConnectedPeers().All() {
 			if transit := r.peers[relay].delay.GetRelayedTransit(source); transit < lowest && r.canRelay(relay, source) {
 				best, lowest = relay, transit

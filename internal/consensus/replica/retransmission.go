@@ -15,23 +15,51 @@ const (
 	minLossyRoundTrip = 250 * time.Millisecond
 )
 
+// A link with frequent loss carries fewer packets, and its data also takes a second path. See journal/design/packet-loss.md.
+const (
+	// Scheduling delays resemble the retransmissions of a link with a round trip below minDetectedRoundTrip.
+	minDetectedRoundTrip = 25 * time.Millisecond
+	// Retransmissions fill a leaky bucket that holds maxRecentCount, and loses one in recentRoundTrips.
+	recentRoundTrips, maxRecentCount = 30, 3
+	// frequentLossInterval is the least time between two messages on such a link.
+	frequentLossInterval = 8 * time.Millisecond
+)
+
 // retransmissionDetector recognizes a lost packet on the link from a peer: a message is about a round trip late, although
 // its sender kept flushing.
 type retransmissionDetector struct {
 	lastDelay  time.Duration // of the last message, beyond that of its predecessor
 	lossyUntil time.Duration
+	// The leaky bucket is empty at recentUntil, and would be at frequentUntil without the last retransmission.
+	recentUntil, frequentUntil time.Duration
 }
 
 // recordMessage takes a message that was flushed flushInterval after its predecessor, and that ended a silence. A slow sync
 // also delays a message, but the next flush waits for it, so only the following message tells the two apart.
 func (d *retransmissionDetector) recordMessage(now, silence, flushInterval, roundTrip time.Duration) {
-	if roundTrip > minLossyRoundTrip && (d.lastDelay-roundTrip).Abs() < roundTrip/2 && flushInterval < d.lastDelay/2 {
-		d.lossyUntil = now + retransmissionMemory
+	if roundTrip > minDetectedRoundTrip && (d.lastDelay-roundTrip).Abs() < roundTrip/2 && flushInterval < d.lastDelay/2 {
+		d.frequentUntil = min(d.recentUntil, now+maxRecentCount*recentRoundTrips*roundTrip)
+		d.recentUntil = max(d.frequentUntil, now) + recentRoundTrips*roundTrip
+		if roundTrip > minLossyRoundTrip {
+			d.lossyUntil = now + retransmissionMemory
+		}
 	}
 	d.lastDelay = silence - flushInterval
 }
 
 func (d *retransmissionDetector) isLossy(now time.Duration) bool { return now < d.lossyUntil }
+
+func (d *retransmissionDetector) hasFrequentLoss(now time.Duration) bool {
+	return now < d.frequentUntil
+}
+
+// getMinMessageInterval does not apply to ballots, or to a backlog.
+func (p *peer) getMinMessageInterval() time.Duration {
+	if p.header.hasFrequentLoss {
+		return frequentLossInterval
+	}
+	return 0
+}
 
 // updateLossyLinks runs after the connected sites have been recomputed.
 func (r *Replica) updateLossyLinks() {
