@@ -107,11 +107,11 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	}
 	latest, hasFailure := r.epochs.getLatest(), planned.failed != 0
 	timeout := r.getStallTimeout() << r.progress.getStallDoublings(r.now.Monotonic)
-	// While only the frontier stands still, the failed origin is about to be excluded.
+	hasSplitVote := func(e *epoch) bool { return e.hasSplitVote(planned.failed | r.findDroppedVoters(e)) }
+	// Without a split vote, the survivors' votes and closes are about to decide everything.
 	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
 	// silence ends. See journal/design/failure-policy.md.
-	if hasFailure && planned.isViable && (r.positions.stable.IsBefore(r.positions.frontier) || !latest.canCommitWithout(planned.failed) ||
-		latest.hasSplitVote(planned.failed)) {
+	if hasFailure && planned.isViable && (!latest.canCommitWithout(planned.failed) || slices.ContainsFunc(r.epochs.retained, hasSplitVote)) {
 		timeout = r.getStallTimeout() / 3
 	}
 	if !hasFailure {
@@ -194,13 +194,10 @@ func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 	return survivors != 0
 }
 
-// hasSplitVote reports whether a proposal of a failed origin is undecided although every other voter has voted on it.
+// hasSplitVote reports whether every voter outside failed has voted on a proposal, and their votes can neither commit nor exclude it.
 func (e *epoch) hasSplitVote(failed knowledge.SiteSet) bool {
 	for index := range e.streams {
 		s := &e.streams[index]
-		if !failed.Has(s.origin) {
-			continue
-		}
 		votedCount := s.getCount()
 		for site := range (e.configuration.Scheme.Live &^ failed).All() {
 			votedCount = min(votedCount, s.voted[site])
@@ -209,12 +206,16 @@ func (e *epoch) hasSplitVote(failed knowledge.SiteSet) bool {
 			if number > votedCount {
 				break
 			}
-			if p.state == stateUndecided && p.rejected != 0 {
+			if p.state == stateUndecided && (p.rejected != 0 || p.hasUncheckedTimeBounds()) && p.hasUnblockedAlternative() {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (p *proposal) hasUnblockedAlternative() bool {
+	return slices.ContainsFunc(p.stream.role.Requirement, func(a knowledge.Alternative) bool { return a.Acceptors&p.rejected == 0 })
 }
 
 // getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:

@@ -25,7 +25,7 @@ func TestCoordinatorWithSlowOutboundLinksDelaysNoRefund(t *testing.T) {
 		})
 		result.requireNoErrors(coordinator)
 		result.requireTimelyRefunds(0)
-		result.requireWritesWithin(oneCrashWriteLimit, duration-time.Second, coordinator)
+		result.requireWritesWithin(failoverWriteLimit, duration-time.Second, coordinator)
 	})
 }
 

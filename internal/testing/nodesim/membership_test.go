@@ -23,7 +23,7 @@ func TestSiteRoutesAroundItsKilledNode(t *testing.T) {
 			},
 		})
 		result.requireNoErrors(site)
-		result.requireWritesWithin(oneCrashWriteLimit, 0, site)
+		result.requireWritesWithin(failoverWriteLimit, 0, site)
 		result.requireServiceFrom(3 * time.Second)
 		result.requireTimelyRefunds(0)
 	})
@@ -67,7 +67,7 @@ func TestDeadNodeIsReplaced(t *testing.T) {
 			},
 		})
 		result.requireNoErrors(site)
-		result.requireWritesWithin(oneCrashWriteLimit, 0, site)
+		result.requireWritesWithin(failoverWriteLimit, 0, site)
 		result.requireTimelyRefunds(0)
 	})
 }

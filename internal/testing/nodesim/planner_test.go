@@ -43,6 +43,6 @@ func TestCrashOnLongDelaysFailsNoCommandElsewhere(t *testing.T) {
 			return nil
 		}})
 		result.requireNoErrors(sites[0])
-		result.requireWritesWithin(time.Duration(factor*float64(oneCrashWriteLimit)), 0, sites[0])
+		result.requireWritesWithin(time.Duration(factor*float64(failoverWriteLimit)), 0, sites[0])
 	})
 }

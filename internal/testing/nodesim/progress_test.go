@@ -11,11 +11,12 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 )
 
-// The recovery targets of journal/reviews/targets-and-earlier-runs.md.
 const (
-	oneCrashWriteLimit = 600 * time.Millisecond
-	twoCrashWriteLimit = 900 * time.Millisecond
-	resumptionLimit    = 2 * time.Second
+	// failoverWriteLimit bounds the writes at the other sites while a minority fails or returns.
+	failoverWriteLimit = 400 * time.Millisecond
+	// sealWriteLimit replaces it for faults that can need a seal.
+	sealWriteLimit  = 600 * time.Millisecond
+	resumptionLimit = 2 * time.Second
 )
 
 // shuffleSites returns the sites in an order that depends on seed. Seed 1 starts with the first coordinator.
@@ -51,14 +52,14 @@ func TestHealthyClusterAnswersInOneRoundTrip(t *testing.T) {
 }
 
 func TestSiteCrashDelaysOtherSitesBriefly(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) { runSiteCrashes(t, seed, 1, 400*time.Millisecond) })
+	forEachSeed(t, func(t *testing.T, seed uint64) { runSiteCrashes(t, seed, 1) })
 }
 
 func TestTwoSiteCrashesDelayOtherSitesBriefly(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) { runSiteCrashes(t, seed, 2, twoCrashWriteLimit) })
+	forEachSeed(t, func(t *testing.T, seed uint64) { runSiteCrashes(t, seed, 2) })
 }
 
-func runSiteCrashes(t *testing.T, seed uint64, crashCount int, writeLimit time.Duration) {
+func runSiteCrashes(t *testing.T, seed uint64, crashCount int) {
 	sites := shuffleSites(seed)
 	crashed := sites[:crashCount]
 	result := runScenario(t, Scenario{
@@ -70,7 +71,7 @@ func runSiteCrashes(t *testing.T, seed uint64, crashCount int, writeLimit time.D
 		},
 	})
 	result.requireNoErrors(crashed...)
-	result.requireWritesWithin(writeLimit, 0, crashed...)
+	result.requireWritesWithin(failoverWriteLimit, 0, crashed...)
 	result.requireServiceFrom(4*time.Second + resumptionLimit)
 	result.requireTimelyRefunds(0)
 }
@@ -91,7 +92,7 @@ func TestWritesResumeWhenBareMajorityReturns(t *testing.T) {
 			t.Errorf("second 2 has no majority, but %d answered writes and %d refusals", entry.WriteCount, entry.RefusalCount)
 		}
 		result.requireNoRefusalsFrom(returnTime + resumptionLimit)
-		result.requireWritesWithin(twoCrashWriteLimit, returnTime+resumptionLimit, sites[:3]...)
+		result.requireWritesWithin(failoverWriteLimit, returnTime+resumptionLimit, sites[:3]...)
 		result.requireTimelyRefunds(returnTime + resumptionLimit)
 	})
 }
@@ -128,7 +129,7 @@ func TestFault11MinorityRefusesUntilPartitionHeals(t *testing.T) {
 			t.Errorf("%s was cut off, but has no -NOQUORUM", isolated.Name)
 		}
 		result.requireNoErrors(sites[:2]...)
-		result.requireWritesWithin(twoCrashWriteLimit, 0, sites[:2]...)
+		result.requireWritesWithin(sealWriteLimit, 0, sites[:2]...)
 		result.requireServiceFrom(healTime + resumptionLimit)
 		result.requireTimelyRefunds(0)
 	})
@@ -162,7 +163,7 @@ func TestFault18CutLinkAndSlowDiskFailNoCommand(t *testing.T) {
 			},
 		})
 		result.requireNoErrors(sites[0])
-		result.requireWritesWithin(oneCrashWriteLimit, 0, sites[0])
+		result.requireWritesWithin(failoverWriteLimit, 0, sites[0])
 		result.requireTimelyRefunds(0)
 	})
 }
@@ -181,7 +182,7 @@ func TestStutteringSiteFailsNoCommand(t *testing.T) {
 			},
 		})
 		result.requireNoErrors()
-		result.requireWritesWithin(oneCrashWriteLimit, 0, sites[0])
+		result.requireWritesWithin(failoverWriteLimit, 0, sites[0])
 		result.requireTimelyRefunds(0)
 	})
 }

@@ -126,7 +126,7 @@ func TestLatencyRecoversFromTransientFault(t *testing.T) {
 		})
 		result.requireNoErrors(sites[0])
 		result.requireServiceFrom(faultEnd + resumptionLimit)
-		result.requireWritesWithin(oneCrashWriteLimit, faultEnd+resumptionLimit)
+		result.requireWritesWithin(failoverWriteLimit, faultEnd+resumptionLimit)
 		result.requireTimelyRefunds(0)
 	})
 }

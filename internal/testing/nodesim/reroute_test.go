@@ -82,7 +82,7 @@ func TestLeaderWithQueuedMessagesIsReplaced(t *testing.T) {
 				return nil
 			},
 		})
-		result.requireWritesWithin(oneCrashWriteLimit, faultStart+5*time.Second, sites[0])
+		result.requireWritesWithin(sealWriteLimit, faultStart+5*time.Second, sites[0])
 		result.requireTimelyRefunds(faultStart + 5*time.Second)
 	})
 }
