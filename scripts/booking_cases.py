@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """Runs the named throughput cases of docs/performance.md, each on a fresh local cluster, and prints one line for each.
 
+The cases of one partition's throughput measure its steady state, which takes about seven minutes and 40 GiB of memory each:
+12 million keys, expiring tokens, and four minutes of warm-up. With --short they take 22 s.
+
 ONETRIP and ONETRIP_BENCH name the binaries, as for bench-local.sh.
 """
 
@@ -14,6 +17,8 @@ import tempfile
 from experiments import ROOT, Document, load_document
 
 FULL_CACHE = "--cache-bytes 3221225472"
+STEADY_LOCAL_FLAGS = "--token-retention 120s"
+STEADY_BENCH_FLAGS = "--keys 12000000 --preload --duration 330s --warmup 240s"
 
 
 @dataclasses.dataclass
@@ -27,13 +32,15 @@ class Case:
     overrides: Document = dataclasses.field(default_factory=dict)
     # If it has 'for_s', the seconds after its end are printed too.
     fault: Document | None = None
+    # Replaces local_flags in the steady state. None if the case has no steady state.
+    steady_local_flags: str | None = None
 
 
 CASES = {
-    "one-share": Case("--scale 0.2 --keys 200000"),
-    "three-shares": Case("--scale 0.6 --keys 200000"),
-    "single-show": Case("--scale 0.4 --keys 200000", hot_overrides={"key_count": 1}),
-    "small-cache": Case("--scale 0.2 --keys 2000000 --preload", "--cache-bytes 134217728"),
+    "one-share": Case("--scale 0.2 --keys 200000", steady_local_flags=FULL_CACHE),
+    "three-shares": Case("--scale 0.6 --keys 200000", steady_local_flags=FULL_CACHE),
+    "single-show": Case("--scale 0.4 --keys 200000", hot_overrides={"key_count": 1}, steady_local_flags=FULL_CACHE),
+    "small-cache": Case("--scale 0.2 --keys 2000000 --preload", "--cache-bytes 134217728", steady_local_flags="--cache-bytes 805306368"),
     "site-returns": Case("--scale 0.2 --preload --duration 70s", fault={"at_s": 10, "kind": "kill_site", "targets": ["singapore"], "for_s": 15}),
     "sale-opens": Case("--scale 0.2 --keys 200000 --duration 14s", fault={"at_s": 0, "kind": "change_load", "factor": 0.05, "for_s": 10}),
     "stutter": Case("--scale 0.02 --keys 50000 --duration 31s --warmup 11s",
@@ -49,6 +56,13 @@ CASES = {
 }
 
 
+def select_case(name: str, is_short: bool) -> Case:
+    case = CASES[name]
+    if is_short or case.steady_local_flags is None:
+        return case
+    return dataclasses.replace(case, bench_flags=f"{case.bench_flags} {STEADY_BENCH_FLAGS}", local_flags=f"{case.steady_local_flags} {STEADY_LOCAL_FLAGS}")
+
+
 def run_case(case: Case) -> Document:
     workload = load_document(case.workload_path) | case.overrides
     workload["hot"].update(case.hot_overrides)
@@ -59,7 +73,8 @@ def run_case(case: Case) -> Document:
         command = ["sh", str(ROOT / "scripts" / "bench-local.sh"), case.local_flags, "--workload", file.name,
                    "--json", "--duration", "22s", "--warmup", "10s", *case.bench_flags.split()]
         result = subprocess.run(command, capture_output=True, text=True, check=False)
-    return json.loads(result.stdout or sys.exit(result.stderr))
+    document: Document = json.loads(result.stdout or sys.exit(result.stderr))
+    return document
 
 
 def format_report(report: Document) -> str:
@@ -79,9 +94,11 @@ def format_timeline(report: Document, first_second: int) -> str:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=CASES)
+    parser.add_argument("--short", action="store_true", help="measure before compaction, eviction and token expiry begin")
+    arguments = parser.parse_args()
     verdicts = set()
-    for name in parser.parse_args().cases:
-        case_report = run_case(CASES[name])
+    for name in arguments.cases:
+        case_report = run_case(select_case(name, arguments.short))
         verdicts.add(case_report["checks"]["verdict"])
         print(f"{name}: {format_report(case_report)}", flush=True)
         if (fault := CASES[name].fault) and "for_s" in fault:

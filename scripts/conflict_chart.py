@@ -11,7 +11,7 @@ MIN_FLOORS, MAX_FLOORS = 1.0, 2.0
 def compute_mean_floors(result: dict[str, Any]) -> float:
     """Returns the mean latency of all writes of a run, in floors."""
     classes = [result["overall"]["latency"][name] for name in ["cold_writes", "hot_writes"]]
-    return sum(c["count"] * c["floors"]["mean"] for c in classes) / sum(c["count"] for c in classes)
+    return float(sum(c["count"] * c["floors"]["mean"] for c in classes) / sum(c["count"] for c in classes))
 
 
 def get_x(percent: float) -> float:

@@ -57,7 +57,8 @@ class Experiment:
 
 
 def load_document(relative_path: str) -> Document:
-    return json.loads((ROOT / relative_path).read_text())
+    document: Document = json.loads((ROOT / relative_path).read_text())
+    return document
 
 
 def build_onsale(topology: Document, **overrides: Any) -> Document:

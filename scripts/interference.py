@@ -192,7 +192,8 @@ class Cluster:
         if not output.stdout:
             raise RuntimeError(f"the generator exited with status {output.returncode}: {output.stderr}")
         (self.directory / "report.json").write_text(output.stdout)
-        return json.loads(output.stdout)
+        document: Document = json.loads(output.stdout)
+        return document
 
     def list_process_ids(self) -> list[int]:
         return sorted(map(int, subprocess.check_output(["pgrep", "-P", str(self.supervisor_id)]).split()))
