@@ -66,7 +66,7 @@ var expiryMutations = []mutation{
 		"now.Latest == 0 && NeedsLatest(payload)", "false",
 		"command.TestOnlyCommandsThatNeedTheUpperEndWaitForIt"},
 	{"rule T4: an attempt starts without time bounds", "consensus/replica/request.go",
-		"r.hasSlowLinks())\n\tif !ok {", "r.hasSlowLinks())\n\tif !ok && false {",
+		"r.addTimeBounds(q, s)\n\tif !ok {", "r.addTimeBounds(q, s)\n\tif !ok && false {",
 		"consensus/replica.TestEachAttemptWaitsForItsOwnTimeBounds"},
 	{"rule T5: a deadline is set from the lower end", "command/entry_deadline.go",
 		"x.setDeadline(e, i.GetDeadline(x.now.latest, x.now.unixOffset))", "x.setDeadline(e, i.GetDeadline(x.now.earliest, x.now.unixOffset))",

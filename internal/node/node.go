@@ -155,6 +155,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	defer cancel()
 	context.AfterFunc(ctx, n.pubSub.Close)
 	n.transport.Handle(transport.ChannelReplica, n.replicas.ReceiveReplicaFrame)
+	n.transport.Handle(transport.ChannelExchange, n.replicas.ReceiveExchangeFrame)
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.calls.ServeCall(ctx, connection) })
 
 	var running sync.WaitGroup

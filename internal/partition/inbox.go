@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -21,8 +22,11 @@ const (
 )
 
 type receivedMessage struct {
-	from    knowledge.Site
-	encoded []byte
+	from knowledge.Site
+	// isExchange marks an exchange message of a replica of partition.
+	isExchange bool
+	partition  placement.PartitionID
+	encoded    []byte
 }
 
 // inputs is one batch of work for the loop.

@@ -49,6 +49,9 @@ func (s *submission) isTooLateToStart(now time.Duration) bool {
 
 // Submit runs an operation, and calls done once with its reply. It never blocks.
 func (p *Partition) Submit(session router.Session, operation command.Operation, done func(router.Reply)) {
+	if operation.Participation != nil {
+		done = p.interceptRefusal(operation.Participation, done)
+	}
 	submitted := submission{session: session, operation: operation, done: done, isSlotMigrationStep: len(operation.Claims) == 0}
 	if !operation.Deadline.IsZero() {
 		submitted.deadline = operation.Deadline.Sub(p.start)

@@ -51,6 +51,12 @@ type Options struct {
 	// These two are those of replica.Options.
 	GetSendBudget  func(to knowledge.Site) int
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
+	// SendExchange is that of replica.Options, and is safe for concurrent use.
+	SendExchange func(partition placement.PartitionID, site knowledge.Site, message []byte) bool
+	// IsRetired reports whether a partition has left the cluster.
+	IsRetired func(placement.PartitionID) bool
+	// StepClock is clock.Monitor.StepToPartner.
+	StepClock func(partnerTime order.Timestamp)
 	// ReadClockBounds returns the Earliest and Latest of a replica.Clock. It is called only for local reads.
 	ReadClockBounds func() (earliest, latest order.Timestamp)
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
@@ -79,8 +85,8 @@ type Partition struct {
 	importedSlots slotmap.Table
 
 	// Published by the loop.
-	isServing atomic.Bool
-	status    atomic.Pointer[replica.Status]
+	isServing, hasSuspended atomic.Bool
+	status                  atomic.Pointer[replica.Status]
 	// The writes answered since the planner's last sample, and the sum of their latencies.
 	answeredWrites, totalWriteLatency atomic.Int64
 	// isSynced is set by the log's writer once the flush in flight is durable and sent.
@@ -133,6 +139,8 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 	var err error
 	p.replica, err = replica.New(replica.Options{
 		Site:               options.Site,
+		Partition:          options.ID,
+		SendExchange:       options.SendExchange,
 		SiteCount:          len(options.Cluster.Sites),
 		Machine:            stateMachine,
 		Limits:             limits,
@@ -167,6 +175,7 @@ func (p *Partition) Run(ctx context.Context) {
 	go p.runPlanner(ctx)
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() { p.runSweeper(ctx) })
+	sweeper.Go(func() { p.runCollector(ctx) })
 	defer sweeper.Wait() // It reads the machine, which the caller closes.
 	p.executor.startFiber(p.replica.RunBatch, p.loop.ResumeUrgently)
 	defer p.executor.stopFiber()
@@ -194,7 +203,9 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.admission.reserveCapacity(p.admission.isShedding(now.Monotonic), p.replica.GetReturnState())
 			p.expireDrain()
 			p.checkWatchdogs()
+			p.followPartnerClocks()
 			p.publishStatus()
+			p.hasSuspended.Store(p.GetStatus().SuspendedCount > 0)
 			p.publishMetrics()
 			p.rewriteLogIfNeeded()
 			p.fetchSnapshotIfNeeded(loopContext)
@@ -244,7 +255,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		p.replica.Submit(now, sweep)
 	}
 	for _, received := range batch.messages {
-		if err := p.replica.Receive(now, received.from, received.encoded); err != nil {
+		if err := p.deliverMessage(received); err != nil {
 			p.options.Logger.Error("dropped a replica message", "from", p.getNamedCluster().Sites[received.from].Name, "error", err)
 		}
 	}
@@ -323,7 +334,7 @@ func (p *Partition) readClock() replica.Clock {
 
 // Receive queues a message from the replica at a site. It keeps encoded.
 func (p *Partition) Receive(from knowledge.Site, encoded []byte) {
-	p.inbox.addMessage(receivedMessage{from, encoded})
+	p.inbox.addMessage(receivedMessage{from: from, encoded: encoded})
 }
 
 // callOnLoop runs call on the loop and returns its error. If ctx ends first, call may still run.

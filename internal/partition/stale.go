@@ -48,18 +48,18 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 }
 
 // startStaleRead returns false for a slot that has left or is arriving, during a restore, and at a replica that serves but
-// is too stale, as shortly after a restart, or for a key that only an unconfirmed lower end expires.
+// is too stale, as shortly after a restart, or for a key that is blocked or that only an unconfirmed lower end expires.
 // The read must then run as a linearizable one.
 func (p *Partition) startStaleRead(submitted *submission) bool {
 	operation := &submitted.operation
 	// Only the stable position has a state of several keys on which all replicas agree.
 	through, hasSeveralKeys := order.Position{Epoch: math.MaxUint64}, len(operation.Keys) > 1
 	if hasSeveralKeys {
-		through = p.replica.GetStablePosition()
+		through = p.replica.GetStaleReadPosition()
 	}
 	isTooStale := p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
 	if p.replica.CheckClaims(operation.Claims, hasSeveralKeys) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
-		isTooStale && p.isServing.Load() {
+		isTooStale && p.isServing.Load() || p.replica.IsBlocked(operation.Keys, operation.Payload) {
 		return false
 	}
 	sampleWeight := p.countStart(operation)

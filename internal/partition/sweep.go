@@ -150,5 +150,10 @@ func (w *sweepWindow) acquireCost(ctx context.Context, cost int) bool {
 }
 
 func (p *Partition) proposeSweep(operation command.Operation, isMeasured bool, done func(replica.Result)) {
-	p.inbox.addSweep(replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, IsMeasured: isMeasured, Done: done})
+	request := replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, IsMeasured: isMeasured, Done: done}
+	if isGlobal(operation.Keys) || p.hasSuspended.Load() {
+		p.inbox.addCall(func() { p.submitUnblockedSweep(request) })
+	} else {
+		p.inbox.addSweep(request)
+	}
 }

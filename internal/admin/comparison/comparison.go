@@ -28,6 +28,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
@@ -56,6 +57,8 @@ const (
 	// maxVerifyAttempts bounds the comparisons of a partition whose epoch ends before that position.
 	maxVerifyAttempts = 5
 )
+
+var errSuspended = errors.New("the replica has transactions that wait for another partition")
 
 // comparisonRecord goes to every replica, so that any can report the status or continue as coordinator.
 type comparisonRecord struct {
@@ -119,7 +122,8 @@ func New(dependencies Dependencies) *Comparator {
 	return c
 }
 
-// hasPassedPosition reports whether a replica was beyond the query's position, as after the end of its epoch.
+// hasPassedPosition reports whether a replica was beyond the query's position, as after the end of its epoch, or
+// passed it with suspended proposals.
 func hasPassedPosition(answers []digestAnswer) bool {
 	return slices.ContainsFunc(answers, func(answer digestAnswer) bool { return answer.IsPassed })
 }
@@ -184,6 +188,9 @@ func (c *Comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	if err == nil {
 		pacer := pacing.ScanPacer{Limiter: c.ScanLimiter, Speed: query.Speed, SendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
 		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *statemachine.Snapshot) (err error) {
+			if replica.HasSuspendedProposals(snapshot.ScanExchangeRows) { // Rule X14.
+				return errSuspended
+			}
 			cost := 0
 			digest, nextKey := snapshot.ComputeRangeDigest(query.From, func(size int) bool {
 				cost, err = cost+size+pacing.ScanRowCost, pacer.ChargeRow(ctx, size)
@@ -194,7 +201,7 @@ func (c *Comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 		})
 	}
 	if err != nil {
-		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, statemachine.ErrPositionPassed)}
+		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, statemachine.ErrPositionPassed) || errors.Is(err, errSuspended)}
 		if local != nil && local.GetStatus().IsHalted {
 			answer.IsHalted, answer.Error = true, local.DescribeRefusal(local.GetStatus())
 		}

@@ -52,6 +52,7 @@ func New(dependencies Dependencies) *Planner {
 func (p *Planner) registerMethods() {
 	slotowner.AddMethod(p.Calls, methodPlanDepartures, servePlanDepartures)
 	slotowner.AddMethod(p.Calls, methodClose, serveClose)
+	slotowner.AddMethod(p.Calls, methodCheckIndependence, serveCheckIndependence)
 }
 
 // ListRoutes returns the admin routes of this package.

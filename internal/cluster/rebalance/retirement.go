@@ -14,19 +14,31 @@ import (
 
 // This file closes a partition whose slots have all moved.
 
-const methodClose rpc.Method = "close"
+const methodClose, methodCheckIndependence rpc.Method = "close", "check-independence"
 
-// ClosePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
+// ClosePartition returns nil once the partition owns no slot and never will, and no other needs its inputs, so that it can be deleted.
 // It is idempotent. A failure can leave the partition closed, if a slot migration to it was planned meanwhile.
 func (p *Planner) ClosePartition(ctx context.Context, id placement.PartitionID) error {
 	err := p.checkUnused(ctx, id)
 	if err == nil {
 		_, err = slotowner.CallMethod[struct{}](ctx, p.Calls, methodClose, slotowner.Arguments{Partition: id})
 	}
+	if err == nil {
+		err = p.checkUnused(ctx, id)
+	}
 	if err != nil {
 		return err
 	}
-	return p.checkUnused(ctx, id)
+	return p.Calls.ForEachPartition(func(other placement.PartitionID) (err error) {
+		if other != id {
+			_, err = slotowner.CallMethod[struct{}](ctx, p.Calls, methodCheckIndependence, slotowner.Arguments{Partition: other, Partner: id})
+		}
+		return err
+	})
+}
+
+func serveCheckIndependence(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (struct{}, error) {
+	return struct{}{}, local.CheckIndependence(ctx, arguments.Partner)
 }
 
 // checkUnused reads the sources of slot migrations before the partition itself, since a slot migration ends in that order.

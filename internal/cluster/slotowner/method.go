@@ -24,6 +24,8 @@ type Arguments struct {
 	IsImport  bool   `json:"is_import,omitempty"`
 	// Summary belongs to clear-slots. It describes the final rows of fenced slots.
 	Summary *migration.Summary `json:"summary,omitempty"`
+	// Partner belongs to check-independence.
+	Partner placement.PartitionID `json:"partner,omitempty"`
 	// RestorePhase belongs to raise-restore-phase.
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }

@@ -17,10 +17,12 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
-// StateMachine is the deterministic executor that a replica orders commands for.
+// StateMachine is the deterministic executor that a replica orders commands for. A method that only inspects a payload
+// can get an empty one, which has no keys and no time bounds.
 type StateMachine interface {
 	Backlog
 	TimeBoundsWriter
+	PieceMachine
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9). It must not retain keys.
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
@@ -115,6 +117,10 @@ type Options struct {
 	SiteCount int
 	Machine   StateMachine
 	Limits    Limits
+	Partition slotmap.PartitionID
+	// SendExchange passes a message to ReceiveExchange of another replica of this site or this partition, and returns false if
+	// that is disconnected. It neither blocks nor retains message.
+	SendExchange func(partition slotmap.PartitionID, site knowledge.Site, message []byte) bool
 	// MaxClockError is the operator's bound for this node's wall clock, or zero, which keeps local reads off in the partition.
 	MaxClockError time.Duration
 	// DiskProof is that of the last Output whose messages may have been sent, or zero if that is not known.
@@ -203,6 +209,7 @@ type Request struct {
 	IsMeasured bool
 	// IsReturnable allows OutcomeReturned.
 	IsReturnable bool
+	isCollection bool
 	// IsAbandoned, unless it is nil, is called before each attempt. If it reports true, the request gets OutcomeReturned.
 	IsAbandoned func() bool
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this

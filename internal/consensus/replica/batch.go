@@ -15,9 +15,15 @@ func (r *Replica) addTask(p *proposal) {
 		if !r.hasTakenEffect(predecessor) {
 			r.counters.VoidedSuccessors++
 			if r.observeConcurrent != nil && !p.isRead {
-				r.observeConcurrent(p.payload)
+				r.observeConcurrent(p.getCommand())
 			}
 			r.resolveProposal(p, stateNoEffect)
+			return
+		}
+	}
+	var piece *pieceTask
+	if p.isPiece {
+		if piece = r.preparePieceTask(p); piece == nil {
 			return
 		}
 	}
@@ -25,8 +31,13 @@ func (r *Replica) addTask(p *proposal) {
 		r.executor.highestBatched = p.getPosition()
 	}
 	r.executor.nextWork.tasks = append(r.executor.nextWork.tasks, task{
-		proposal: p, position: p.getPosition(), keys: p.keys, payload: p.payload, needsReply: p.request != nil, isMeasured: p.request != nil && p.request.IsMeasured,
+		proposal: p, position: p.getPosition(), keys: p.keys, payload: p.getCommand(), needsReply: p.request != nil, isMeasured: p.request != nil && p.request.IsMeasured,
+		piece: piece, isCollection: p.isCollection,
 	})
+	if piece != nil && !piece.isDequeued { // Rule X5.
+		p.isInBatch = true
+		return
+	}
 	p.state, p.isInBatch = stateExecuted, true
 	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
 }
@@ -78,15 +89,21 @@ func (r *Replica) finishBatch() {
 // revertExecution is for a proposal whose result the state machine lacks.
 func (r *Replica) revertExecution(p *proposal) {
 	p.state, p.isInBatch = stateCommitted, false
-	r.scheduler.keys.enqueue(p, r.now.Monotonic)
+	if !p.isEnqueued {
+		r.scheduler.keys.enqueue(p, r.now.Monotonic)
+	}
 }
 
 func (r *Replica) finishTask(t *task) {
-	p, request := t.proposal, t.proposal.request
+	p := t.proposal
 	p.isInBatch = false
 	if t.hasChangedRows {
 		r.reads.watches.recordChange(t.keys)
 	}
+	if p.involvesTransaction() && !r.finishTransactionTask(t) {
+		return
+	}
+	request := p.request
 	if len(t.undeclared) > 0 {
 		r.counters.UndeclaredKeys++
 		if r.observeUndeclared != nil {
@@ -122,7 +139,9 @@ func (r *Replica) NotifyExecuted(mayContinue bool) {
 	r.endBatch()
 	r.executor.startDeferredPrefetches()
 	isCheckpointDue := r.checkpoints.isDeferred
-	if isCheckpointDue && mayContinue && len(r.executor.nextWork.tasks) > 0 {
+	mayContinue = mayContinue && len(r.transactions.exchange.rowQueries) == 0
+	// The result of a suspended proposal must not reach a checkpoint before the deletion of its row (rule X13).
+	if isCheckpointDue && mayContinue && len(r.executor.nextWork.tasks) > 0 && len(r.transactions.suspension.queue) == 0 {
 		r.writeCheckpoint() // It omits the ended batch, so that the next one need not wait for finishBatch.
 	}
 	if mayContinue && !r.checkpoints.isDeferred && !r.offerBatch(r.executor.slicer.startTimeSlice()) {

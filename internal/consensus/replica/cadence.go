@@ -82,7 +82,7 @@ func (r *Replica) GetDeadline() time.Duration {
 	for site := range (r.cadence.uninformed | r.cadence.unanswered).All() {
 		interval = min(interval, r.cadence.getRequestInterval(site))
 	}
-	return r.flush.startedAt.Monotonic + max(interval, r.limits.StatusInterval, r.cadence.batchingInterval)
+	return r.flush.startedAt.Monotonic + max(r.limitIntervalForPieces(interval), r.limits.StatusInterval, r.cadence.batchingInterval)
 }
 
 func (c *cadence) isActive(now Clock) bool { return now.Monotonic < c.activeUntil }

@@ -73,6 +73,8 @@ func (r *Replica) findDelay(p *proposal) delayScope {
 		return delayLater
 	case r.scheduler.isEarlyGlobalProposal(p) || p.prefetchTicket != 0 && !r.executor.machine.HasPrefetched(p.prefetchTicket):
 		return delayItself
+	case len(r.transactions.suspension.queue) > 0:
+		return r.findSuspensionDelay(p)
 	}
 	return delayNone
 }

@@ -75,7 +75,7 @@ func (r *Replica) raiseCompleteTime() {
 		for index := range e.streams {
 			proposals := e.streams[index].proposals
 			if stableCount := sort.Search(len(proposals), func(index int) bool { return r.positions.stable.IsBefore(proposals[index].getPosition()) }); stableCount > 0 {
-				r.progress.completeTime = max(r.progress.completeTime, r.timeSource.BoundProposalTime(proposals[stableCount-1].payload))
+				r.progress.completeTime = max(r.progress.completeTime, r.timeSource.BoundProposalTime(proposals[stableCount-1].getCommand()))
 			}
 		}
 	}

@@ -88,6 +88,9 @@ func (r *Replica) countExecution(p *proposal) {
 func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 	p.state = state
 	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+	if p.involvesTransaction() {
+		r.recordResolution(p)
+	}
 	if p.request != nil {
 		r.resolveAttempt(p.request, state)
 	}

@@ -35,6 +35,9 @@ type task struct {
 	undeclared []order.KeyHash
 	// hasChangedRows can be true for a read too, which removes expired keys.
 	hasChangedRows bool
+	// isCollection marks a task that only finishTask applies.
+	isCollection bool
+	piece        *pieceTask
 }
 
 // workList is the content of a batch.
@@ -158,17 +161,26 @@ func (x *executor) runTasks() {
 // runTask reports whether the batch may continue.
 func (x *executor) runTask(t *task) bool {
 	b := &x.batch
+	if t.isCollection {
+		b.executedCount++
+		return true
+	}
 	if b.needsPause = !x.machine.WaitForStore() && !b.ignoresStore || !x.loadLongRows(t.keys, t.payload, &b.loadCursor); b.needsPause {
 		return false
 	}
 	changeCount, start := x.machine.GetChangeCount(), x.measureUsage(t.isMeasured, Usage{})
-	t.reply, t.undeclared = x.machine.Execute(t.position, t.keys, t.payload, t.needsReply)
+	mayContinue := true
+	if t.piece != nil {
+		mayContinue = x.runPiece(t)
+	} else {
+		t.reply, t.undeclared = x.machine.Execute(t.position, t.keys, t.payload, t.needsReply)
+	}
 	t.usage = x.measureUsage(t.isMeasured, start)
 	t.hasChangedRows = x.machine.GetChangeCount() != changeCount
 	b.executedCount++
 	b.needsPause = x.slicer.shouldPause(b.sliceEnd)
 	// A later task may name this one as its predecessor (rule 8).
-	return !b.needsPause && len(t.undeclared) == 0 && x.machine.GetJournalBytes() <= maxJournalBytes
+	return mayContinue && !b.needsPause && len(t.undeclared) == 0 && x.machine.GetJournalBytes() <= maxJournalBytes
 }
 
 // measureUsage returns the usage since start, which is zero or a result for zero. It returns zero unless isMeasured.
@@ -181,8 +193,8 @@ func (x *executor) measureUsage(isMeasured bool, start Usage) Usage {
 
 func (x *executor) prefetchFromDisk(p *proposal) {
 	if !x.isBatchRunning {
-		p.prefetchTicket = x.machine.Prefetch(p.payload)
-	} else if x.machine.NeedsPrefetch(p.payload) {
+		p.prefetchTicket = x.machine.Prefetch(p.getCommand())
+	} else if x.machine.NeedsPrefetch(p.getCommand()) {
 		x.unprefetched, p.prefetchTicket = append(x.unprefetched, p), deferredTicket
 	}
 }

@@ -89,6 +89,7 @@ func (r *Replica) buildFlush() *Output {
 	}
 	r.flush.startedAt = r.now
 	r.recordFlush()
+	r.advanceTransactions()
 	return r.flush.startSync()
 }
 

@@ -172,7 +172,7 @@ func (f format) serializeProposalBody(c *codec.Coder, p *proposal) {
 	if c.IsDecoding() {
 		p.bodyStart = uint32(c.GetOffset())
 	}
-	codec.Bool(c, &p.isRead)
+	codec.Flags(c, &p.isRead, &p.isPiece, &p.isCollection)
 	codec.Slice(c, &p.predecessors, f.serializeProposalID)
 	if keyCount := codec.Length(c, len(p.keys)); c.IsDecoding() {
 		p.keys = slices.Grow(p.inlineKeys[:0], keyCount)[:keyCount:keyCount]

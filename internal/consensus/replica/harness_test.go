@@ -24,7 +24,10 @@ type logMachine struct {
 	value         string
 	checkpoint    Checkpoint
 	hasLoadedRows bool
+	PieceMachine  // nil, since these tests have no transactions
 }
+
+func (*logMachine) ScanExchangeRows(_, _ []byte, _ func(key, value []byte) bool) {}
 
 func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte, _ bool) ([]byte, []order.KeyHash) {
 	m.value += string(payload)

@@ -127,11 +127,13 @@ func (r *Replica) addProposal(s *stream, p *proposal) {
 		r.resolveProposal(p, stateAborted) // It was excluded while it was merely possible.
 	default:
 		s.horizon = p.timestamp
-		if p.needsTimeBoundsWitnesses = r.executor.machine.NeedsTimeBoundsWitnesses(p.payload); p.needsTimeBoundsWitnesses {
+		if p.needsTimeBoundsWitnesses = r.executor.machine.NeedsTimeBoundsWitnesses(p.getCommand()); p.needsTimeBoundsWitnesses {
 			s.lastUnconfirmed = p.sequence
 		}
 		r.scheduler.keys.enqueue(p, r.now.Monotonic)
-		r.executor.prefetchFromDisk(p)
+		if r.executor.prefetchFromDisk(p); p.isPiece {
+			r.addPiece(p)
+		}
 		s.epoch.hasNewEntry = s.epoch.hasNewEntry || s.epoch.seal != nil
 	}
 }

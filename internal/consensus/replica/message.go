@@ -73,7 +73,10 @@ func (f format) serializeHeader(c *codec.Coder, h *header) {
 	serializePosition(c, &h.stable, h.time)
 	serializePosition(c, &h.durable, h.time)
 	serializePosition(c, &h.truncationPosition, h.time)
-	codec.Bool(c, &h.isReady)
+	hasSuspended := h.firstSuspended.Epoch != 0
+	if codec.Flags(c, &h.isReady, &hasSuspended); hasSuspended {
+		serializePosition(c, &h.firstSuspended, h.time)
+	}
 	if codec.Bool(c, &h.isBelowTruncationPosition); h.isBelowTruncationPosition {
 		serializePosition(c, &h.snapshot, h.time)
 	}

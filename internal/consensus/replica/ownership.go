@@ -80,7 +80,7 @@ func (r *Replica) SettleOwnership() *slotmap.Ownership {
 		issuers := r.selectEstablishedSites(func(h *header) bool {
 			return h.issuingEpoch >= e.number && slices.Contains(r.epochs.getLatest().configuration.Members, h.member)
 		})
-		if issuers.Count() >= r.getMajority() && !r.positions.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
+		if issuers.Count() >= r.getMajority() && !r.GetCompletePosition().IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
 			r.writeCheckpoint()
 			return e.configuration.Ownership
 		}

@@ -32,16 +32,18 @@ type header struct {
 	epochDigest                         epochDigest // of latestEpoch
 	divergence                          divergence
 	stable, durable, truncationPosition order.Position
-	snapshot                            order.Position // see SetSnapshotPosition; sent only with isBelowTruncationPosition
-	isReady                             bool           // the sender may be made a voter
-	isBelowTruncationPosition           bool           // the sender needs a snapshot
-	isDraining                          bool           // the sender asks to leave the live sites
-	isQuiescent                         bool           // the sender's next flush may take Limits.QuiescentInterval
-	stepDelay                           time.Duration  // see ShareStepDelay
-	slotRate                            uint32         // see ShareSlotRate
-	quorumDelay                         time.Duration  // see measureQuorumDelay
-	delayReport                         peerdelay.Report
-	leases                              leaseReport
+	// firstSuspended is the lowest position that may be suspended in the durable store, or zero.
+	firstSuspended            order.Position
+	snapshot                  order.Position // see SetSnapshotPosition; sent only with isBelowTruncationPosition
+	isReady                   bool           // the sender may be made a voter
+	isBelowTruncationPosition bool           // the sender needs a snapshot
+	isDraining                bool           // the sender asks to leave the live sites
+	isQuiescent               bool           // the sender's next flush may take Limits.QuiescentInterval
+	stepDelay                 time.Duration  // see ShareStepDelay
+	slotRate                  uint32         // see ShareSlotRate
+	quorumDelay               time.Duration  // see measureQuorumDelay
+	delayReport               peerdelay.Report
+	leases                    leaseReport
 	// progressReports describe the epochs of which the sender still takes data.
 	progressReports []replicationProgress
 	// closed, unless zero, closes the sender's streams in latestEpoch, after the proposals in progress reports.
@@ -306,6 +308,7 @@ func (r *Replica) buildHeader() header {
 		epochDigest:               r.epochs.findDecision(r.epochs.getLatestNumber()).digest,
 		divergence:                r.divergence,
 		stable:                    r.positions.stable,
+		firstSuspended:            r.findFirstSuspended(r.positions.durable),
 		durable:                   r.positions.durable,
 		truncationPosition:        r.positions.truncationPosition,
 		snapshot:                  r.peers[r.site].header.snapshot,

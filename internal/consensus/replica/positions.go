@@ -12,11 +12,13 @@ var genesis = order.Position{Epoch: 1}
 //  2. Only resetToCheckpoint lowers a position, and only the frontier.
 type positions struct {
 	frontier           order.Position // every proposal at or below it is held or aborted
-	stable             order.Position // every proposal at or below it is executed or aborted
+	stable             order.Position // every proposal at or below it is executed, aborted or suspended
 	checkpointed       order.Position // of the last checkpoint
 	durable            order.Position // of the last checkpoint that survives a power loss
 	restored           order.Position // of the checkpoint that the state machine started from
 	truncationPosition order.Position // the log at or below it is discarded
+	// needsSnapshot is set while a pending piece lacks an input that no longer exists (rule X11).
+	needsSnapshot bool
 }
 
 // raisePosition sets field, which is one of p, to position unless that is lower.
@@ -55,12 +57,14 @@ func (p *positions) resetToCheckpoint(position order.Position) {
 }
 
 // canExecute is false while the log lacks proposals above the stable position, which only a snapshot replaces.
-func (p *positions) canExecute() bool { return !p.stable.IsBefore(p.truncationPosition) }
+func (p *positions) canExecute() bool {
+	return !p.stable.IsBefore(p.truncationPosition) && !p.needsSnapshot
+}
 
 // isFinished reports whether every proposal of e is executed or aborted here.
 func (p *positions) isFinished(e *epoch) bool { return !p.stable.IsBefore(e.getEnd()) }
 
 // isNextAfterStable reports whether every proposal before next is executed or aborted.
 func (p *positions) isNextAfterStable(next *proposal) bool {
-	return p.stable == order.Position{Epoch: next.stream.epoch.number, Timestamp: next.timestamp - 1}
+	return next.isSuspended || p.stable == order.Position{Epoch: next.stream.epoch.number, Timestamp: next.timestamp - 1}
 }

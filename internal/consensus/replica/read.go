@@ -446,7 +446,7 @@ func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
 	if r.positions.frontier.IsBefore(w.request.snapshotPosition) {
 		return false
 	}
-	if !r.positions.stable.IsBefore(w.limit) {
+	if !r.positions.stable.IsBefore(w.limit) && r.GetCompletePosition() == r.positions.stable {
 		return true
 	}
 	return len(w.request.Keys) > 0 && !slices.ContainsFunc(r.listAwaitedKeys(w.request), func(key order.KeyHash) bool {

@@ -61,6 +61,7 @@ type Replica struct {
 	leases   leaseState
 
 	acknowledgements acknowledgementTracker
+	transactions     transactionState
 
 	// Failure detection.
 	roundTimeout    time.Duration // at the last flush
@@ -111,6 +112,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		roundTimeout:       minRoundTimeout,
 		progress:           progressMonitor{currentAt: neverCurrent},
 	}
+	r.transactions.partition, r.transactions.exchange.send = options.Partition, options.SendExchange
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
 	r.scheduler.keys.slots.listSlots, r.requests.slots.listSlots = options.Machine.ListSlots, options.Machine.ListSlots
@@ -192,6 +194,7 @@ func (r *Replica) processInputs(now Clock) {
 			r.advanceFrontier()
 		}
 		if !r.executor.isBatchRunning {
+			r.answerRowQueries()
 			r.executeAndAdvance()
 		} else if !r.executor.isInterruptionLikely() {
 			r.buildBatch()
@@ -201,6 +204,7 @@ func (r *Replica) processInputs(now Clock) {
 	r.completeAgeProbes()
 	r.expireRequests()
 	r.advanceInstances()
+	r.advanceTransactions()
 }
 
 func (r *Replica) getMajority() int { return knowledge.GetMajority(r.siteCount) }

@@ -50,6 +50,9 @@ type request struct {
 	// isReusable marks a finished write or barrier read to which only timeouts refers.
 	isReusable bool
 	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
+	// These two are for a piece. isPaced is set once the links could take it.
+	negotiation *negotiation
+	isPaced     bool
 }
 
 // Submit starts a request. The replica keeps its Keys and Payload.
@@ -58,7 +61,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case r.GetSlotTable().Supersedes(submitted.Claims):
 		submitted.Done(Result{Outcome: OutcomeMoved})
 		return
-	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum():
+	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum(), r.IsBlocked(submitted.Keys, submitted.Payload):
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
 	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes:
@@ -66,7 +69,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		return
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
-	if !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
+	if q.Transaction != nil || !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
 	}
@@ -104,8 +107,16 @@ func (r *Replica) convertToProposal(q *request) {
 }
 
 func (r *Replica) queueForAssignment(q *request) {
-	r.requests.addUnassigned(q)
+	if r.requests.addUnassigned(q); q.Transaction != nil {
+		r.transactions.isUsed = true
+		r.transactions.negotiations.queueRequest(q)
+		return
+	}
 	r.cadence.scheduleMessages(r.site)
+}
+
+func (r *Replica) canAssign(e *epoch) bool {
+	return r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.links.isResponsive
 }
 
 // assignRequests gives each request that is ready a sequence number in one of this site's streams.
@@ -114,7 +125,8 @@ func (r *Replica) assignRequests() {
 	r.requests.sortUnassigned()
 	r.declareUndeclaredKeys()
 	e := r.epochs.getIssuing()
-	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.links.isResponsive
+	canAssign := r.canAssign(e)
+	r.assignDuePieces(e, canAssign)
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
 	pacer := r.newRequestPacer()
@@ -131,6 +143,9 @@ func (r *Replica) assignRequests() {
 		}
 		if hasLeft || r.isSealedBacklog(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
+		}
+		if r.IsBlocked(q.Keys, q.Payload) {
+			q.deliverResult(OutcomeNoQuorum, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
 			if q.hasUnfinishedPredecessor() {
@@ -153,13 +168,40 @@ func (r *Replica) assignRequests() {
 	r.cadence.isUrgent = r.cadence.isUrgent || pacer.hasDeferred
 }
 
-// assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor
-// that the proposal could not name and be certain to follow, or the state machine defers it.
+// assignRequest leaves a piece to assignDuePieces.
 func (r *Replica) assignRequest(q *request, e *epoch) bool {
-	s, lead := e.getStream(r.site, mainLane), time.Duration(0)
-	if q.excludedEpoch == e.number {
-		s, lead = e.getStream(r.site, retryLane), e.configuration.Scheme.RetryLead<<min(q.exclusionCount-1, maxLeadDoublings)
+	if q.Transaction != nil {
+		q.isPaced = true
+		return false
 	}
+	s, lead := r.selectStream(q, e)
+	return r.assignAttempt(q, s, lead)
+}
+
+// selectStream returns the stream of e for the next attempt of q, and the lead of its timestamp.
+func (r *Replica) selectStream(q *request, e *epoch) (s *stream, lead time.Duration) {
+	if q.excludedEpoch == e.number {
+		return e.getStream(r.site, retryLane), e.configuration.Scheme.RetryLead << min(q.exclusionCount-1, maxLeadDoublings)
+	}
+	return e.getStream(r.site, mainLane), 0
+}
+
+// canName reports whether the next proposal of s can name the attempt named, and is certain to follow it.
+func (s *stream) canName(named *proposal) bool {
+	return named != nil && (named.stream == s || named.stream.epoch.number+1 == s.epoch.number) && named.stream.assigned-named.sequence < namingWindow-1
+}
+
+func (r *Replica) addTimeBounds(q *request, s *stream) (payload []byte, ok bool) {
+	if q.isCollection {
+		return q.Payload, true
+	}
+	return r.executor.machine.AddTimeBounds(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == s.epoch.number || r.hasSlowLinks())
+}
+
+// assignAttempt appends a proposal for q to the backlog of s, unless q has a predecessor
+// that the proposal could not name and be certain to follow, or the state machine defers it.
+func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool {
+	e := s.epoch
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
@@ -172,13 +214,12 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 			continue
 		}
 		named := predecessor.attempt
-		if named == nil || named.stream != s && named.stream.epoch.number+1 != e.number ||
-			named.stream.assigned-named.sequence >= namingWindow-1 {
+		if !s.canName(named) {
 			return false
 		}
 		names = append(names, named.getID())
 	}
-	payload, ok := r.executor.machine.AddTimeBounds(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == e.number || r.hasSlowLinks())
+	payload, ok := r.addTimeBounds(q, s)
 	if !ok {
 		return false
 	}
@@ -187,7 +228,7 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	q.attempt = r.epochs.freeProposals.allocateProposal(s.id)
 	*q.attempt = proposal{
 		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.listAttemptKeys(), payload: payload,
-		stream: s, sequence: s.assigned, request: q, block: q.attempt.block,
+		stream: s, sequence: s.assigned, request: q, block: q.attempt.block, isCollection: q.isCollection,
 	}
 	q.attemptCount++
 	q.assignedAt = r.now.Monotonic
@@ -272,6 +313,9 @@ func (q *request) getTimeoutOutcome() Outcome {
 
 func (r *Replica) finishRequest(q *request) {
 	r.reads.watches.endWatch(q)
+	if q.negotiation != nil {
+		delete(r.transactions.negotiations.submitted, q.negotiation.ID)
+	}
 	r.requests.removeRequest(q)
 	if len(r.requests.unassigned) > 0 {
 		r.cadence.scheduleMessages(r.site)
@@ -290,7 +334,7 @@ func (r *Replica) expireRequests() {
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.epochs.getLatest()
-		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
+		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest && !r.awaitsInput(q.attempt) || q.exclusionCount > 0 && q.excludedEpoch == latest.number
 		isExplainedByLoss := r.links.hasLossyLink && q.exclusionCount == 1 // A clock error excludes the retry too.
 		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
 			r.reconfiguration.hasTimedOutRequest = true

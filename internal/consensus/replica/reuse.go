@@ -23,6 +23,8 @@ type proposalPool struct {
 	free   []*proposalBlock
 	unused [maxStreams][]proposal // of each stream's last block
 	last   [maxStreams]*proposalBlock
+	// isReleaseDisabled is set while a key queue can start with a suspended proposal.
+	isReleaseDisabled bool
 }
 
 // allocateProposal returns a proposal that is zero apart from its block. pool may be nil.
@@ -43,7 +45,7 @@ func (pool *proposalPool) allocateProposal(id streamID) *proposal {
 // No key queue does, since each starts with a pending proposal, which is above the stable position.
 func (pool *proposalPool) releaseProposal(p *proposal) {
 	block := p.block
-	if block == nil || p.isCandidate || p.isUncleared || p.isInBatch || p.prefetchTicket == deferredTicket || p.request != nil {
+	if block == nil || pool.isReleaseDisabled || p.isCandidate || p.isUncleared || p.isInBatch || p.prefetchTicket == deferredTicket || p.request != nil {
 		return
 	}
 	*p = proposal{}

@@ -40,11 +40,20 @@ func (s *slotQueues) removeActiveKeys(p *proposal) {
 func (s *slotQueues) getSlotKey(p *proposal) (slotKey order.KeyHash, hasOneSlot bool) {
 	if p.slotNumber == 0 {
 		p.slotNumber = anySlot
-		if slots := s.listSlots(p.payload); len(slots) == 1 {
+		if slots := s.listSlots(p.getCommand()); len(slots) == 1 {
 			p.slotNumber = slots[0] + 1
 		}
 	}
 	return order.GetSlotKey(p.slotNumber - 1), p.slotNumber != anySlot
+}
+
+// mayAccessSlot is for a proposal that is not confined to one slot. A global one is ordered by rule 17 instead.
+func (s *slotQueues) mayAccessSlot(p *proposal, slotKey order.KeyHash) bool {
+	slots := s.listSlots(p.getCommand())
+	if len(slots) == 0 {
+		return !p.isCollection && !slices.Equal(p.keys, []order.KeyHash{order.GlobalKey})
+	}
+	return slices.ContainsFunc(slots, func(slot uint16) bool { return order.GetSlotKey(slot) == slotKey })
 }
 
 // enqueueOnSlots follows the insertion of p into the queues of its own keys.
@@ -58,7 +67,9 @@ func (t *keyTable) enqueueOnSlots(p queuedProposal, now time.Duration) {
 	}
 	if slotKey, hasOneSlot := t.slots.getSlotKey(p.proposal); !hasOneSlot {
 		for _, activeKey := range slices.Compact(slices.Clone(t.slots.activeKeys)) {
-			t.joinSlotQueue(activeKey, p)
+			if t.slots.mayAccessSlot(p.proposal, activeKey) {
+				t.joinSlotQueue(activeKey, p)
+			}
 		}
 	} else if t.slots.isActive(slotKey) {
 		t.joinSlotQueue(slotKey, p)
@@ -70,7 +81,7 @@ func (t *keyTable) fillSlotQueue(slotKey order.KeyHash) {
 		if p.proposal == nil {
 			continue
 		}
-		if ownKey, hasOneSlot := t.slots.getSlotKey(p.proposal); !hasOneSlot || ownKey == slotKey {
+		if ownKey, hasOneSlot := t.slots.getSlotKey(p.proposal); !hasOneSlot && t.slots.mayAccessSlot(p.proposal, slotKey) || ownKey == slotKey {
 			t.joinSlotQueue(slotKey, p)
 		}
 	}

@@ -21,6 +21,9 @@ func (r *Replica) getHighestTruncationPosition() order.Position {
 			highest = truncationPosition
 		}
 	}
+	if r.positions.needsSnapshot {
+		raiseHighest(r.positions.stable.GetNext())
+	}
 	for site := range r.links.getConnectedPeers().All() {
 		raiseHighest(r.peers[site].header.truncationPosition)
 	}
@@ -97,7 +100,9 @@ func (r *Replica) restoreProposal(p *proposal) {
 	case !isAbove && p.isPending():
 		r.resolveProposal(p, stateRestored)
 	case isAbove && (p.state == stateExecuted || p.state == stateNoEffect):
-		r.revertExecution(p)
+		if r.revertExecution(p); p.isPiece {
+			r.addPiece(p)
+		}
 	}
 }
 
@@ -112,5 +117,5 @@ func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	r.outcomes, r.checkpoints.formatVersion, r.progress.completeTime = metadata.outcomes, metadata.formatVersion, metadata.summary.CompleteTime
 	r.positions.resetToCheckpoint(position)
 	r.progress.recordAdvance(r.now.Monotonic)
-	return nil
+	return r.restoreExchangeRows()
 }

@@ -36,6 +36,14 @@ type Counters struct {
 	Compactions        uint64
 	AdoptedBases       uint64
 	Snapshots          uint64
+	ExecutedPieces     uint64
+	VoidPieces         uint64
+	UnissuedPieces     uint64 // of this site, which needed another round of offers
+	LatePieces         uint64 // issued after the timestamp of their attempt
+	InputQueries       uint64
+	CollectedInputs    uint64
+	CollectedAnswers   uint64 // to queries for a collected input
+	Suspensions        uint64
 	Rollbacks          uint64 // times that this replica's disk was proven to be rolled back
 }
 
@@ -78,7 +86,9 @@ type Status struct {
 	RetainedBytes                       int
 	RetainedEpochCount                  int
 	RequestCount                        int
-	Counters                            Counters
+	// SuspendedCount is the number of proposals at or below Stable that still wait for another partition.
+	SuspendedCount int
+	Counters       Counters
 	// SiteWrites divides Counters.Executions by the site of the client, and ClientConflicts is
 	// Counters.ConflictExecutions. Both omit this site's background requests.
 	SiteWrites      [knowledge.MaxSites]uint64
@@ -107,6 +117,7 @@ func (r *Replica) GetStatus() Status {
 		RetainedBytes:      r.epochs.retainedBytes,
 		RetainedEpochCount: len(r.epochs.retained),
 		RequestCount:       r.requests.count,
+		SuspendedCount:     len(r.transactions.suspension.proposals),
 		Counters:           r.counters,
 		SiteWrites:         r.traffic.siteWrites,
 		ClientConflicts:    r.traffic.clientConflicts,

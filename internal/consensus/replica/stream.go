@@ -77,6 +77,9 @@ type proposal struct {
 	voteExceptions
 	state                    proposalState
 	isRead                   bool
+	isPiece                  bool // its payload starts with an envelope
+	isCollection             bool // its payload is a collection
+	isSuspended              bool // it is a suspendedProposal
 	isCleared                bool // early votes exclude every unknown conflicting proposal before it
 	isUncleared              bool // it is in scheduler.uncleared
 	isCandidate              bool // it is in scheduler.candidates

@@ -116,7 +116,7 @@ func selectRoundTrip(roundTrips []time.Duration, requirement knowledge.Requireme
 
 // hasOutdatedTimeBounds is false at the site that time-bounded p, whose clock had not passed the time bounds at that time.
 func (r *Replica) hasOutdatedTimeBounds(p *proposal) bool {
-	return p.stream.id.getSite() != r.site && !p.hasTimelyTimeBounds && r.executor.machine.AreTimeBoundsOutdated(p.payload)
+	return p.stream.id.getSite() != r.site && !p.hasTimelyTimeBounds && r.executor.machine.AreTimeBoundsOutdated(p.getCommand())
 }
 
 // getTimeBoundsCheckers returns the sites of accepted that have compared the time bounds of p with their clocks.

@@ -1,9 +1,16 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
+
+// docs/transaction-safety.md proves the transactions across partitions. Its rules are cited as "rule XN".
+
+// transactionTickInterval is the least time between two passes over the pending pieces.
+const transactionTickInterval = 10 * time.Millisecond
 
 // Transaction makes a request one piece of a transaction across partitions. Each participant's replica at one site gets one such request.
 type Transaction struct {
@@ -28,5 +35,83 @@ type PieceMachine interface {
 	GetGlobalSwitchPosition() order.Position
 }
 
-// GetCompletePosition returns the position through which every proposal is executed or aborted.
-func (r *Replica) GetCompletePosition() order.Position { return r.positions.stable }
+// transactionState has the components for transactions across partitions.
+type transactionState struct {
+	// isUsed is set by the first piece, input row or exchange message. Until then a step does no work for transactions.
+	isUsed       bool
+	partition    slotmap.PartitionID
+	negotiations negotiationTable
+	pieces       pieceTable
+	exchange     exchangeState
+	rows         exchangeRows
+	suspension   suspensionTable
+	partnerClock clockSample
+	tickAt       time.Duration
+	decided      order.Position // at the last tick
+}
+
+// advanceTransactions ends each step.
+func (r *Replica) advanceTransactions() {
+	t := &r.transactions
+	if !t.isUsed {
+		return
+	}
+	if now := r.now.Monotonic; now-t.tickAt >= transactionTickInterval {
+		t.tickAt = now
+		t.negotiations.unsubmitted.expireEntries(now, r.limits.RequestTimeout)
+		t.pieces.earlyAnswers.expireEntries(now, r.roundTimeout)
+		t.pieces.finished.expireEntries(now, r.limits.RequestTimeout)
+		r.repeatOffers()
+		r.queryMissingInputs()
+		r.compactArrivals()
+		if decided := r.getDecidedPosition(); t.decided.IsBefore(decided) { // Rule X12.
+			t.decided = decided
+			r.progress.restartTimeout(now)
+		}
+	}
+	r.suspendBlockedProposals()
+	r.makeOffers()
+	r.sendExchangeMessages()
+}
+
+// getDecidedPosition returns the stable position, or what it would be if no piece waited for an input.
+func (r *Replica) getDecidedPosition() order.Position {
+	if len(r.transactions.pieces.pending) == 0 {
+		return r.positions.stable
+	}
+	decided := r.positions.frontier
+	for e := r.epochs.getEpoch(r.positions.stable.Epoch); e != nil && e.number <= decided.Epoch; e = r.epochs.getEpoch(e.number + 1) {
+		for index := range e.streams {
+			if p := e.streams[index].findFirstUndecided(); p != nil && !decided.IsBefore(p.getPosition()) {
+				decided = order.Position{Epoch: e.number, Timestamp: p.timestamp - 1}
+			}
+		}
+	}
+	return decided
+}
+
+// awaitsInput reports whether the attempt p is decided, like all before it, so that a seal would not hasten it.
+func (r *Replica) awaitsInput(p *proposal) bool {
+	return p.state == stateCommitted && !r.transactions.decided.IsBefore(p.getPosition())
+}
+
+func (s *stream) findFirstUndecided() *proposal {
+	for _, p := range s.getProposalsAfter(max(s.decided, s.resolved, s.getLastArchived())) {
+		if p.state == stateUndecided {
+			return p
+		}
+	}
+	return nil
+}
+
+// recordResolution follows the final state of a proposal for which involvesTransaction holds.
+func (r *Replica) recordResolution(p *proposal) {
+	if p.isPiece {
+		r.finishPiece(p)
+	}
+	if p.isSuspended {
+		r.endSuspension(p)
+	}
+}
+
+func (p *proposal) involvesTransaction() bool { return p.isPiece || p.isCollection || p.isSuspended }

@@ -117,6 +117,7 @@ func (l *transferLink) splitProposal(p *proposal, budget int, message messageNum
 	l.section.references = append(l.section.references, payloadReference{p.getID(), t.sent})
 	prefix := p.payload[:len(p.payload)-len(t.payload)]
 	sent = &proposal{timestamp: p.timestamp, stream: p.stream, sequence: p.sequence, isRead: p.isRead, predecessors: p.predecessors, keys: p.keys, payload: prefix}
+	sent.isPiece, sent.isCollection = p.isPiece, p.isCollection
 	return sent, size + getWireSize(p.keys, prefix)
 }
 

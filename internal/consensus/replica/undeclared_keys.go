@@ -12,7 +12,7 @@ func (r *Replica) declareUndeclaredKeys() {
 	var requests []*request
 	var payloads [][]byte
 	for _, q := range r.requests.unassigned {
-		if q.needsUndeclaredKeys && !q.isAnswered {
+		if q.needsUndeclaredKeys && !q.isAnswered && !q.isCollection {
 			requests, payloads = append(requests, q), append(payloads, q.Payload)
 			// Only its execution shows what a script needs. The second attempt stays narrow, since one retry usually suffices.
 			if q.MayBecomeSlotWide && q.attemptCount > 1 {
@@ -48,7 +48,7 @@ func (r *Replica) observePendingWrites(requests []*request) {
 		for _, p := range state.queue {
 			if p.isEnqueued && !p.isRead && !p.isObserved {
 				p.isObserved = true
-				r.observeConcurrent(p.payload)
+				r.observeConcurrent(p.getCommand())
 			}
 		}
 	}

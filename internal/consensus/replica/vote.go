@@ -96,8 +96,7 @@ func (e *entry) addException(stream streamID, votes sequenceRange, kind voteKind
 
 // issueProposal gives p a timestamp above everything that this replica has closed, and appends it to s.
 func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) {
-	lead := time.Duration(p.timestamp)
-	timestamp := max(r.now.Timestamp.Add(s.role.Offset+lead), closed)
+	timestamp := max(p.getTimestampBound(s, r.now.Timestamp), closed)
 	if s.horizon != order.MaxTimestamp {
 		timestamp = max(timestamp, s.horizon)
 	}

@@ -34,6 +34,7 @@ const (
 	ChannelRouter
 	ChannelProbe
 	channelControl // handshakes and keepalives
+	ChannelExchange
 	channelCount
 )
 

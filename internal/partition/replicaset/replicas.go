@@ -166,6 +166,11 @@ func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.Partit
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error) {
 			return s.fetchSnapshot(ctx, id, source)
 		},
+		SendExchange: func(receiver placement.PartitionID, site knowledge.Site, message []byte) bool {
+			return s.sendExchange(exchangeHeader{id, receiver}, site, message)
+		},
+		IsRetired:       s.isRetired,
+		StepClock:       s.Monitor.StepToPartner,
 		ReadClockBounds: s.ReadClockBounds,
 	}
 }

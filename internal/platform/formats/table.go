@@ -10,10 +10,11 @@ const (
 // one that cluster version n writes, and the last also applies to later cluster versions. See docs/adding-a-format.md.
 var (
 	// Between nodes.
-	ReplicaMessage = New("replica message", 9, 9)
-	RouterMessage  = New("router message", 5, 5)
-	Probe          = New("probe", 6, 6)
-	SnapshotStream = New("snapshot stream", 2, 2)
+	ReplicaMessage  = New("replica message", 9, 9)
+	RouterMessage   = New("router message", 5, 5)
+	ExchangeMessage = New("exchange message", 1, 1)
+	Probe           = New("probe", 6, 6)
+	SnapshotStream  = New("snapshot stream", 2, 2)
 
 	// Payload also selects the commands, the rules of execution and the row formats of a proposal.
 	Payload = New("payload", 3, 8)

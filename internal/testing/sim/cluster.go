@@ -15,6 +15,7 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -63,15 +64,18 @@ func (c Counts) addReplicaCounters(counters replica.Counters) {
 // Cluster is one partition's replicas and their environment. It is not safe for concurrent use.
 type Cluster struct {
 	options Options
-	random  *rand.Rand
-	now     time.Duration
-	events  eventQueue
-	nodes   []*Node
-	links   [knowledge.MaxSites][knowledge.MaxSites]Link
-	history history
-	counts  Counts // excludes the counters of running replicas
-	digest  uint64
-	err     error
+	// partitions is nil unless the cluster is one of several.
+	partitions *Partitions
+	partition  slotmap.PartitionID
+	random     *rand.Rand
+	now        time.Duration
+	events     eventQueue
+	nodes      []*Node
+	links      [knowledge.MaxSites][knowledge.MaxSites]Link
+	history    history
+	counts     Counts // excludes the counters of running replicas
+	digest     uint64
+	err        error
 
 	configurations map[order.Epoch]*replica.Configuration
 	superseded     supersededNode
@@ -85,8 +89,10 @@ type Cluster struct {
 }
 
 // NewCluster returns a cluster of running, empty replicas. Bootstrap initializes it.
-func NewCluster(options Options) *Cluster {
-	c := &Cluster{options: options, random: rand.New(rand.NewPCG(options.Seed, 1)), counts: Counts{}}
+func NewCluster(options Options) *Cluster { return newCluster(options, nil, 0) }
+
+func newCluster(options Options, partitions *Partitions, partition slotmap.PartitionID) *Cluster {
+	c := &Cluster{options: options, partitions: partitions, partition: partition, random: rand.New(rand.NewPCG(options.Seed, 1+uint64(partition))), counts: Counts{}}
 	c.history, c.configurations = newHistory(c, options.KeyCount), map[order.Epoch]*replica.Configuration{}
 	for from, roundTrips := range options.RoundTrips {
 		for to, roundTrip := range roundTrips {
@@ -175,22 +181,29 @@ func (c *Cluster) runNextEvent(end time.Duration) bool {
 	if c.err != nil {
 		return false
 	}
-	next := c.events.getNextTime()
+	next, events, clusters := c.events.getNextTime(), &c.events, c.listClusters()
 	var expired *Node
 	var storage [knowledge.MaxSites + 1]*Node
-	for _, n := range append(append(storage[:0], c.nodes...), c.superseded.node) {
-		if n != nil && n.deadline < next && n.IsRunning() && !n.isPaused {
-			next, expired = n.deadline, n
+	for _, cluster := range clusters {
+		if cluster.events.getNextTime() < next {
+			next, events, expired = cluster.events.getNextTime(), &cluster.events, nil
+		}
+		for _, n := range append(append(storage[:0], cluster.nodes...), cluster.superseded.node) {
+			if n != nil && n.deadline < next && n.IsRunning() && !n.isPaused {
+				next, expired = n.deadline, n
+			}
 		}
 	}
-	c.now = max(c.now, min(next, end))
+	for _, cluster := range clusters {
+		cluster.now = max(cluster.now, min(next, end))
+	}
 	switch {
 	case next > end:
 		return false
 	case expired != nil:
 		expired.deliverInput(nil)
 	default:
-		c.events.pop()()
+		events.pop()()
 	}
 	return true
 }
@@ -198,8 +211,26 @@ func (c *Cluster) runNextEvent(end time.Duration) bool {
 // failf records a violation, unless there is one already.
 func (c *Cluster) failf(format string, arguments ...any) {
 	if c.err == nil {
-		c.err = fmt.Errorf("at %v: %w", c.now, fmt.Errorf(format, arguments...))
+		err := fmt.Errorf("at %v: %s%w", c.now, c.formatPartition(), fmt.Errorf(format, arguments...))
+		for _, cluster := range c.listClusters() {
+			cluster.err = err
+		}
 	}
+}
+
+// listClusters returns those that share the simulated time of c.
+func (c *Cluster) listClusters() []*Cluster {
+	if c.partitions == nil {
+		return []*Cluster{c}
+	}
+	return c.partitions.Clusters
+}
+
+func (c *Cluster) formatPartition() string {
+	if c.partitions == nil {
+		return ""
+	}
+	return fmt.Sprintf("partition %d: ", c.partition)
 }
 
 // reportDivergence records a violation of agreement.
@@ -219,7 +250,7 @@ func (c *Cluster) isTracing() bool { return c.options.Trace != nil }
 
 func (c *Cluster) tracef(format string, arguments ...any) {
 	if c.isTracing() {
-		fmt.Fprintf(c.options.Trace, "%10.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(c.options.Trace, "%10.6f %s%s\n", c.now.Seconds(), c.formatPartition(), fmt.Sprintf(format, arguments...))
 	}
 }
 

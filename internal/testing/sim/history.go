@@ -23,8 +23,10 @@ type history struct {
 	cluster    *Cluster
 	operations []*Operation
 	lists      [][]*Operation // by key
-	// checkpointed is the highest checkpoint of any replica. No new write may appear at or below it.
+	// checkpointed is the highest checkpoint without a suspended proposal. No new write may appear at or below it.
 	checkpointed order.Position
+	// globalPositions has those of the effective global writes. One within order.GlobalDelay after such a write is not effective.
+	globalPositions []order.Position
 	// latest is each session's last operation that has taken effect or been answered, on each key.
 	latest map[sessionKey]*Operation
 	// departures has, for each key that another partition serves, the number of the first operation since then.
@@ -80,6 +82,9 @@ func (h *history) addOperation(operation *Operation) []byte {
 const checksumResidue = 0x2144df1c
 
 func (h *history) getOperation(payload []byte) *Operation {
+	if len(payload) == 0 {
+		return &Operation{}
+	}
 	if len(payload) >= 4+crc32.Size && crc32.ChecksumIEEE(payload) != checksumResidue {
 		h.cluster.failf("a payload of %d bytes has a wrong checksum", len(payload))
 	}
@@ -160,13 +165,16 @@ func (h *history) updateLatest(operation *Operation, key Key) *Operation {
 // checkCheckpoint checks that m has executed every write at or below position, and returns the number
 // of those writes on each key.
 func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
-	if h.checkpointed.IsBefore(position) {
+	isIncomplete := replica.HasSuspendedProposals(m.ScanExchangeRows)
+	if h.checkpointed.IsBefore(position) && !isIncomplete {
 		h.checkpointed = position
 	}
 	lengths := make([]int, len(h.lists))
 	for key, list := range h.lists {
 		lengths[key] = sort.Search(len(list), func(index int) bool { return position.IsBefore(list[index].position) })
-		if m.lengths[key] < lengths[key] {
+		if m.lengths[key] < lengths[key] && isIncomplete {
+			lengths[key] = m.lengths[key]
+		} else if m.lengths[key] < lengths[key] {
 			h.cluster.reportDivergence("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), list[m.lengths[key]])
 		}
 	}

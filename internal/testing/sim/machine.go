@@ -15,7 +15,8 @@ type Key = order.KeyHash
 // checkpoint is the content of a store. It is immutable, and the zero value is an empty store.
 type checkpoint struct {
 	replica.Checkpoint
-	lengths []int
+	lengths      []int
+	exchangeRows map[string][]byte
 }
 
 // machine is the model state machine. A write appends its operation to a list for each of its keys.
@@ -26,6 +27,7 @@ type machine struct {
 	lengths    []int
 	checkpoint checkpoint
 	writeCount uint32
+	rowChanges []exchangeRowChange
 	// These cover the writes that were executed since the start or the last snapshot.
 	highestPosition, lastGlobalPosition order.Position
 }
@@ -39,24 +41,17 @@ func newMachine(n *Node, restored checkpoint) *machine {
 func (m *machine) Execute(position order.Position, keys []Key, payload []byte, needsReply bool) (reply []byte, undeclared []Key) {
 	m.checkAccess()
 	operation := m.history.getOperation(payload)
-	if !m.checkpoint.Position.IsBefore(position) {
+	if !m.checkpoint.Position.IsBefore(position) && !m.isLate(position) {
 		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
 	}
 	if m.NeedsTimeBoundsWitnesses(payload) && !operation.hasCheckedTimeBounds {
 		m.node.cluster.failf("site %d executes %v, whose stamp no other site has checked", m.node.site, operation)
 	}
-	missingKeys := operation.findMissingKeys(keys)
-	if operation.IsRead && missingKeys != nil {
+	written, missingKeys := m.listWrittenKeys(operation, keys)
+	if missingKeys != nil {
 		return nil, missingKeys
 	}
 	if !operation.IsRead {
-		written := operation.Keys
-		if len(operation.UndeclaredKeys) > 0 && m.lengths[written[0]]%2 == 0 {
-			if missingKeys != nil {
-				return nil, missingKeys
-			}
-			written = slices.Concat(written, operation.UndeclaredKeys)
-		}
 		m.history.checkGlobalOrder(m, operation, position)
 		m.history.checkWrite(m, operation, position, written)
 		for _, key := range written {
@@ -68,6 +63,14 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 		return nil, nil
 	}
 	return m.encodeReply(operation), nil
+}
+
+// listWrittenKeys returns the keys that operation would access now, and those that it needs besides declared.
+func (m *machine) listWrittenKeys(operation *Operation, declared []Key) (written, missing []Key) {
+	if len(operation.UndeclaredKeys) == 0 || !operation.IsRead && m.lengths[operation.Keys[0]]%2 != 0 {
+		return operation.Keys, nil
+	}
+	return slices.Concat(operation.Keys, operation.UndeclaredKeys), operation.findMissingKeys(declared)
 }
 
 // GetChangeCount implements replica.StateMachine.
@@ -106,7 +109,8 @@ func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	if position.IsBefore(m.checkpoint.Position) {
 		m.node.cluster.failf("site %d moves its checkpoint back to %s", m.node.site, formatPosition(position))
 	}
-	m.checkpoint = checkpoint{replica.Checkpoint{Position: position, Metadata: metadata}, m.history.checkCheckpoint(m, position)}
+	m.checkpoint = checkpoint{Checkpoint: replica.Checkpoint{Position: position, Metadata: metadata}, exchangeRows: m.checkpointExchangeRows(position)}
+	m.checkpoint.lengths = m.history.checkCheckpoint(m, position)
 }
 
 // AddTimeBounds implements replica.StateMachine. No simulated command depends on the time.

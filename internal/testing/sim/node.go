@@ -52,6 +52,7 @@ type process struct {
 	syncing            *flush
 	isFetchingSnapshot bool
 	hasBatch           bool
+	collector          replica.Collector
 	operations         []*Operation // submitted, from the first unanswered one
 
 	isPaused     bool
@@ -114,7 +115,7 @@ func (n *Node) Start() {
 			return c.GetLink(from, n.site).hasSlowMessage(c.now, period)
 		},
 	}
-	options.MaxClockError = n.getMaxClockError()
+	options.MaxClockError, options.Partition, options.SendExchange = n.getMaxClockError(), c.partition, n.sendExchange
 	if c.options.PausesSteps {
 		options.ReadMonotonic = func() time.Duration { return c.drawDuration(time.Second) }
 		options.StartBatch = n.startBatch

@@ -36,6 +36,8 @@ type Command struct {
 	PaddingBytes int
 	// Timeout, unless zero, is the time that the request has left when it reaches the replica.
 	Timeout time.Duration
+
+	transaction *transaction // nil unless the command is a piece
 }
 
 // Operation is a submitted Command and what has become of it.
@@ -102,10 +104,14 @@ func (n *Node) Submit(command Command) *Operation {
 		if command.Timeout != 0 {
 			deadline = now.Monotonic + command.Timeout
 		}
-		n.replica.Submit(now, replica.Request{
+		request := replica.Request{
 			Session: operation.session, IsRead: command.IsRead, Keys: operation.listDeclaredKeys(), Payload: payload,
 			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer, MayBecomeSlotWide: command.IsScript,
-		})
+		}
+		if command.transaction != nil {
+			request.Transaction = &command.transaction.Transaction
+		}
+		n.replica.Submit(now, request)
 	})
 	return operation
 }
@@ -139,6 +145,9 @@ func (o *Operation) recordAnswer(result replica.Result) {
 		c.tracef("answer %v: %s %v after %d attempts and %v", o, outcomeNames[result.Outcome], o.Lengths, result.AttemptCount, o.Latency)
 	}
 	c.history.checkAnswer(o)
+	if o.transaction != nil && !o.IsAcknowledged() {
+		o.reportRefusal()
+	}
 }
 
 // checkTimeouts checks that a Step has left no request unanswered past its timeout. Steps are at most

@@ -52,6 +52,9 @@ const manyKeyCount = 64
 // RunSeed runs the random scenario of seed: a random cluster under load and faults, then the
 // convergence check on all sites or on a majority. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) Report {
+	if seed >= FirstTransactionSeed {
+		return runTransactionSeed(seed, trace)
+	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	minSiteCount := 3
 	if hasDoubleRollback(seed) {
@@ -229,7 +232,9 @@ func (s *scenario) repeatAction(meanInterval time.Duration, action func()) {
 	})
 }
 
-func (s *scenario) hasSlotMigrations() bool { return s.options.Seed >= FirstSlotMigrationSeed }
+func (s *scenario) hasSlotMigrations() bool {
+	return s.options.Seed >= FirstSlotMigrationSeed && s.partitions == nil
+}
 
 func (s *scenario) drawNode() *Node { return drawElement(s.random, s.nodes...) }
 

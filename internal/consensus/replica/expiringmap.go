@@ -1,0 +1,57 @@
+package replica
+
+import "time"
+
+// maxGenerationBytes bounds each generation of an expiringMap.
+const maxGenerationBytes = 32 << 20
+
+// expiringMap is a cache that keeps an entry for one or two generations. The zero value is empty.
+type expiringMap[K comparable, V any] struct {
+	current, previous map[K]V
+	currentBytes      int
+	startedAt         time.Duration
+}
+
+func (m *expiringMap[K, V]) findValue(key K) V {
+	if value, isFound := m.current[key]; isFound {
+		return value
+	}
+	return m.previous[key]
+}
+
+// putValue takes the size of the data to which value refers.
+func (m *expiringMap[K, V]) putValue(key K, value V, size int) {
+	const entryOverheadBytes = 256
+	if m.currentBytes > maxGenerationBytes {
+		m.startGeneration()
+	}
+	putEntry(&m.current, key, value)
+	m.currentBytes += entryOverheadBytes + size
+}
+
+func (m *expiringMap[K, V]) takeValue(key K) V {
+	value := m.findValue(key)
+	delete(m.current, key)
+	delete(m.previous, key)
+	return value
+}
+
+// expireEntries starts a generation once each period.
+func (m *expiringMap[K, V]) expireEntries(now, period time.Duration) {
+	if now-m.startedAt >= period {
+		m.startedAt = now
+		m.startGeneration()
+	}
+}
+
+func (m *expiringMap[K, V]) startGeneration() {
+	m.previous, m.current, m.currentBytes = m.current, nil, 0
+}
+
+// putEntry allocates a nil map.
+func putEntry[K comparable, V any](entries *map[K]V, key K, value V) {
+	if *entries == nil {
+		*entries = map[K]V{}
+	}
+	(*entries)[key] = value
+}

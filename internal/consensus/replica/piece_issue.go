@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// This file holds a piece until a flush would pass its timestamp, and then issues it at exactly that timestamp (rule X3).
+
+// issueTolerance exceeds the range of the timestamps that one flush gives to other proposals.
+const issueTolerance = 100 * time.Microsecond
+
+// agreement is the attempt that the offers of one round determine.
+type agreement struct {
+	envelope
+	lane      lane
+	retryLead time.Duration
+}
+
+type scheduledPiece struct {
+	dueTime     order.Timestamp
+	negotiation *negotiation
+	attempt     attemptID
+}
+
+// deriveAgreement returns false until each participant has made an offer in the current round. The timestamp lacks its stream.
+func (n *negotiation) deriveAgreement() (derived agreement, isComplete bool) {
+	if len(n.offers) < len(n.Partitions) {
+		return agreement{}, false
+	}
+	var highest offer
+	derived.participants = make([]participant, len(n.Partitions))
+	for index, partition := range n.Partitions {
+		made := n.findOffer(partition)
+		if made == nil || made.round != n.round {
+			return agreement{}, false
+		}
+		derived.participants[index], derived.attempt = participant{partition, made.epoch}, (derived.attempt+made.nonce)&math.MaxInt64 // It is no slot key.
+		highest.time, highest.minimum, highest.delay = max(highest.time, made.time), max(highest.minimum, made.minimum), max(highest.delay, made.delay)
+		derived.retryLead = max(derived.retryLead, made.retryLead)
+	}
+	if derived.retryLead > 0 {
+		derived.lane = retryLane
+	}
+	derived.timestamp = (max(highest.time.Add(highest.delay+derived.retryLead), highest.minimum) | streamIDMask) + 1
+	return derived, true
+}
+
+func (r *Replica) scheduleIfAgreed(n *negotiation) {
+	if n.state != stateOffered {
+		return
+	}
+	derived, isComplete := n.deriveAgreement()
+	e := r.epochs.getIssuing()
+	if !isComplete || e == nil {
+		return
+	}
+	t, s := &r.transactions.negotiations, e.getStream(r.site, derived.lane)
+	derived.timestamp += order.Timestamp(s.id)
+	n.state, n.agreement = stateScheduled, derived
+	dueTime := derived.timestamp.Add(-s.role.Offset - r.estimateForwardDelay(s) - derived.retryLead)
+	index := sort.Search(len(t.scheduled), func(index int) bool { return t.scheduled[index].dueTime > dueTime })
+	t.scheduled = slices.Insert(t.scheduled, index, scheduledPiece{dueTime, n, derived.attempt})
+}
+
+// limitIntervalForPieces shortens the time from the last flush to the next, so that it issues the first scheduled piece.
+func (r *Replica) limitIntervalForPieces(interval time.Duration) time.Duration {
+	if scheduled := r.transactions.negotiations.scheduled; len(scheduled) > 0 {
+		return min(interval, scheduled[0].dueTime.Sub(r.flush.startedAt.Timestamp))
+	}
+	return interval
+}
+
+// assignDuePieces precedes the other assignments of a flush, which get higher timestamps.
+func (r *Replica) assignDuePieces(e *epoch, canAssign bool) {
+	t, dueCount := &r.transactions.negotiations, 0
+	for ; dueCount < len(t.scheduled) && t.scheduled[dueCount].dueTime <= r.now.Timestamp.Add(issueTolerance); dueCount++ {
+		n := t.scheduled[dueCount].negotiation
+		if !n.isIn(stateScheduled) || n.agreement.attempt != t.scheduled[dueCount].attempt {
+			continue
+		}
+		if !canAssign || !r.assignPiece(n, e) {
+			r.counters.UnissuedPieces++
+			t.startRound(n)
+		}
+	}
+	if dueCount > 0 {
+		t.scheduled = slices.Delete(t.scheduled, 0, dueCount)
+		r.requests.unassigned = slices.DeleteFunc(r.requests.unassigned, func(q *request) bool { return q.attempt != nil })
+		r.cadence.scheduleMessages(r.site)
+	}
+}
+
+func (r *Replica) assignPiece(n *negotiation, e *epoch) bool {
+	q, agreed := n.request, &n.agreement
+	s := e.getStream(r.site, agreed.lane)
+	if agreed.lane == retryLane && q.excludedEpoch != e.number { // A further offer waits until it can name its predecessors there.
+		q.excludedEpoch, q.exclusionCount = e.number, 1
+	}
+	isLate := agreed.participants[agreed.findParticipant(r.transactions.partition)].epoch != e.number || agreed.timestamp <= s.horizon
+	if isLate || r.checkRequest(q) != ClaimValid || r.IsBlocked(q.Keys, q.Payload) || q.IsAbandoned != nil && q.IsAbandoned() ||
+		!r.assignAttempt(q, s, agreed.retryLead+r.estimateForwardDelay(s)) {
+		return false
+	}
+	p := q.attempt
+	p.isPiece, p.payload, p.keys = true, agreed.wrapCommand(p.payload), normalizeKeys(append(slices.Clip(p.keys), agreed.attempt))
+	n.state = stateAssigned
+	return true
+}
+
+// getTimestampBound returns the timestamp after which the origin of s would issue p, if it had closed nothing.
+func (p *proposal) getTimestampBound(s *stream, now order.Timestamp) order.Timestamp {
+	if p.isPiece {
+		return p.decodeEnvelope().timestamp - timestampStep
+	}
+	return now.Add(s.role.Offset + time.Duration(p.timestamp))
+}
