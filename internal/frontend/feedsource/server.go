@@ -11,7 +11,9 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
@@ -34,7 +36,7 @@ func (s *Service) serveFeed(ctx context.Context, request feedRequest, stream io.
 	defer s.readerCount.Add(-1)
 	reader := hosted.Machine.AddFeedReader(request.NeedsKeyEvents)
 	defer reader.Close()
-	if err := rpc.WriteResponse(stream, true, nil); err != nil {
+	if err := rpc.WriteResponse(stream, formats.FeedStream.SelectVersion(version.GetActive()), nil); err != nil {
 		return err
 	}
 	if err := s.sendFrames(ctx, hosted.Partition, reader, stream); ctx.Err() == nil {

@@ -4,6 +4,7 @@ package feedsource
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
@@ -69,7 +71,10 @@ func (s *Service) ListReplicaNodes(id slotmap.PartitionID) []config.NodeID {
 
 // OpenFeed implements pubsub.Sources.
 func (s *Service) OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID, needsKeyEvents bool) (io.Reader, error) {
-	_, frames, err := rpc.StartCall[bool](ctx, s.Calls, node, methodFeed, feedRequest{id, needsKeyEvents})
+	formatVersion, frames, err := rpc.StartCall[uint8](ctx, s.Calls, node, methodFeed, feedRequest{id, needsKeyEvents})
+	if err == nil && !formats.FeedStream.IsReadable(formatVersion) {
+		err = fmt.Errorf("feed stream has format version %d; %s", formatVersion, formats.FeedStream.DescribeReadable())
+	}
 	return frames, err
 }
 

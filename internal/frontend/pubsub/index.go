@@ -1,13 +1,9 @@
 package pubsub
 
 import (
-	"bytes"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
-
-	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 // Kind is a namespace of subscriptions.
@@ -28,6 +24,10 @@ var commandPrefixes = [KindCount]string{"", "p", "s"}
 type topic struct {
 	name          []byte
 	subscriptions []*subscription
+	// table and literal are the entry of a pattern in the patternIndex.
+	table        *literalTable
+	literal      string
+	prefixLength int
 }
 
 type subscription struct {
@@ -36,24 +36,14 @@ type subscription struct {
 	index int
 }
 
-// topicIndex finds the topics that match a channel. It tests only the patterns whose literal prefix the channel has.
+// topicIndex finds the topics that match a channel.
 type topicIndex struct {
-	topics           [KindCount]map[string]*topic
-	patternsByPrefix map[string][]*topic
-	// patternCounts counts the patterns by the length of their prefix. prefixLengths has its keys in ascending order.
-	patternCounts map[int]int
-	prefixLengths []int
+	topics   [KindCount]map[string]*topic
+	patterns patternIndex
 }
 
 func newTopicIndex() topicIndex {
-	return topicIndex{topics: [KindCount]map[string]*topic{{}, {}, {}}, patternsByPrefix: map[string][]*topic{}, patternCounts: map[int]int{}}
-}
-
-func getLiteralPrefix(pattern []byte) string {
-	if index := bytes.IndexAny(pattern, `*?[\`); index >= 0 {
-		return string(pattern[:index])
-	}
-	return string(pattern)
+	return topicIndex{topics: [KindCount]map[string]*topic{{}, {}, {}}, patterns: patternIndex{newLiteralTable(), newLiteralTable()}}
 }
 
 // getRequiredLevel returns levelKeyEvents if the topic can match the channel of a keyspace notification.
@@ -72,8 +62,7 @@ func (x *topicIndex) addSubscription(kind Kind, name string, added *subscription
 	if t == nil {
 		t = &topic{name: []byte(name)}
 		if x.topics[kind][name] = t; kind == KindPattern {
-			prefix := getLiteralPrefix(t.name)
-			x.setPatterns(prefix, append(x.patternsByPrefix[prefix], t))
+			x.patterns.addPattern(t)
 		}
 	}
 	added.index, t.subscriptions = len(t.subscriptions), append(t.subscriptions, added)
@@ -88,21 +77,7 @@ func (x *topicIndex) removeSubscription(kind Kind, name string, removed *subscri
 		return
 	}
 	if delete(x.topics[kind], name); kind == KindPattern {
-		prefix := getLiteralPrefix(t.name)
-		index := slices.Index(x.patternsByPrefix[prefix], t)
-		x.setPatterns(prefix, slices.Delete(x.patternsByPrefix[prefix], index, index+1))
-	}
-}
-
-func (x *topicIndex) setPatterns(prefix string, patterns []*topic) {
-	if x.patternCounts[len(prefix)] += len(patterns) - len(x.patternsByPrefix[prefix]); x.patternCounts[len(prefix)] == 0 {
-		delete(x.patternCounts, len(prefix))
-	}
-	if x.patternsByPrefix[prefix] = patterns; len(patterns) == 0 {
-		delete(x.patternsByPrefix, prefix)
-	}
-	if len(x.prefixLengths) != len(x.patternCounts) {
-		x.prefixLengths = slices.Sorted(maps.Keys(x.patternCounts))
+		t.table.removePattern(t)
 	}
 }
 
@@ -112,14 +87,9 @@ func (x *topicIndex) iterateMatches(kind Kind, channel []byte) iter.Seq2[Kind, *
 		if t := x.topics[kind][string(channel)]; t != nil && !yield(kind, t) || kind == KindShardChannel {
 			return
 		}
-		for _, length := range x.prefixLengths {
-			if length > len(channel) {
+		for t := range x.patterns.iterateCandidates(channel) {
+			if t.matchChannel(channel) && !yield(KindPattern, t) {
 				return
-			}
-			for _, t := range x.patternsByPrefix[string(channel[:length])] {
-				if registry.MatchPattern(t.name[length:], channel[length:]) && !yield(KindPattern, t) {
-					return
-				}
 			}
 		}
 	}

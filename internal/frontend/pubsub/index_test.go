@@ -12,6 +12,7 @@ import (
 func FuzzPatternIndex(f *testing.F) {
 	f.Add(`* a* ab? ab a\bc [a]bc abc abcd b*`, "abc")
 	f.Add(`* _* __key*:k __keyspace@?__:k __keyevent@0__:*`, "__keyspace@0__:k")
+	f.Add(`* ** *** **** *ab* *ab*ab *b?a* *[a]b *abcabcabcab *cabcabca* ?*`, "abcabcabcab")
 	f.Fuzz(func(t *testing.T, text, channel string) {
 		index, patterns := newTopicIndex(), slices.Compact(slices.Sorted(strings.FieldsSeq(text)))
 		subscriptions := make([]subscription, len(patterns))
@@ -31,7 +32,7 @@ func FuzzPatternIndex(f *testing.F) {
 			}
 			index.removeSubscription(KindPattern, pattern, &subscriptions[position])
 		}
-		if len(index.topics[KindPattern])+len(index.patternsByPrefix)+len(index.prefixLengths) > 0 {
+		if len(index.topics[KindPattern])+len(index.patterns.prefixes.lengths)+len(index.patterns.infixes.lengths) > 0 {
 			t.Fatalf("the index is %+v after the removal of all patterns", index)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -48,6 +49,7 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 		}
 	}
 	c.publishCommandCount()
+	topicCounts := options.PubSub.GetStatistics().TopicCounts
 	sections := []struct{ name, body string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
 			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
@@ -58,7 +60,8 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 			c.server.GetConnectionCount(), options.MaxConnectionCount, options.Waiters.GetWaiterCount())},
 		{"Memory", fmt.Sprintf("used_memory:%d\nmaxmemory:0\nmaxmemory_policy:noeviction\n", readHeapBytes())},
 		{"Persistence", "loading:0\n"},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\n", c.server.countAcceptedConnections(), c.server.commandCount.Load())},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\npubsub_channels:%d\npubsub_patterns:%d\npubsubshard_channels:%d\n",
+			c.server.countAcceptedConnections(), c.server.commandCount.Load(), topicCounts[pubsub.KindChannel], topicCounts[pubsub.KindPattern], topicCounts[pubsub.KindShardChannel])},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Keyspace", keyspace},

@@ -15,6 +15,7 @@ var (
 	ExchangeMessage = New("exchange message", 1, 1)
 	Probe           = New("probe", 6, 6)
 	SnapshotStream  = New("snapshot stream", 2, 2)
+	FeedStream      = New("feed stream", 1, 1)
 
 	// Payload also selects the commands, the rules of execution and the row formats of a proposal.
 	Payload = New("payload", 3, 8)
