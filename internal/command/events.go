@@ -34,7 +34,7 @@ type eventRecorder struct {
 func (r *eventRecorder) startRecording(state State) {
 	if source, hasEvents := state.(EventState); hasEvents {
 		r.buffer = source.GetEventBuffer()
-		r.needsKeyEvents = r.buffer != nil && r.buffer.NeedsKeyEvents
+		r.needsKeyEvents = r.buffer != nil && r.buffer.Filter != nil
 	}
 }
 
@@ -53,9 +53,10 @@ func (e *entry) recordEvent(class feed.Class, name string) {
 	if e.isReportedPresent = e.HasValue; isNew {
 		e.recordEvent(feed.ClassNew, "new")
 	}
-	x := e.executor
-	x.eventName = append(x.eventName[:0], name...)
-	x.events.buffer.AddEvent(feed.Event{Class: class, Slot: rowformat.DecodeSlot(e.row.Key), Subject: e.getKey(), Payload: x.eventName})
+	if x, slot := e.executor, rowformat.DecodeSlot(e.row.Key); x.events.buffer.Filter.SelectsKeyEvent(slot, feed.GetNameInterest(name)) {
+		x.eventName = append(x.eventName[:0], name...)
+		x.events.buffer.AddEvent(feed.Event{Class: class, Slot: slot, Subject: e.getKey(), Payload: x.eventName})
+	}
 }
 
 // ReportRemoval implements registry.Key.

@@ -23,7 +23,7 @@ func (s *guardedState) GetEventBuffer() *feed.Buffer { return s.events }
 
 // collectEvents returns the events that the database publishes during run.
 func (d *database) collectEvents(run func()) (events []feed.Event) {
-	reader := d.feed.AddReader(true)
+	reader := d.feed.AddReader()
 	defer reader.Close()
 	run()
 	d.feed.AddCheckpoint(order.Position{})

@@ -24,8 +24,8 @@ const (
 )
 
 // serveFeed passes a barrier first, so a replica that is replaying its log or is cut off sends nothing.
-func (s *Service) serveFeed(ctx context.Context, request feedRequest, stream io.ReadWriter) error {
-	hosted, isHosted := s.Views.Load().Replicas[request.Partition]
+func (s *Service) serveFeed(ctx context.Context, id slotmap.PartitionID, stream io.ReadWriter) error {
+	hosted, isHosted := s.Views.Load().Replicas[id]
 	if !isHosted || !s.isServing(hosted.Partition) {
 		return rpc.WriteResponse(stream, nil, view.ErrNotServing)
 	}
@@ -34,11 +34,16 @@ func (s *Service) serveFeed(ctx context.Context, request feedRequest, stream io.
 	}
 	s.readerCount.Add(1)
 	defer s.readerCount.Add(-1)
-	reader := hosted.Machine.AddFeedReader(request.NeedsKeyEvents)
+	reader := hosted.Machine.AddFeedReader()
 	defer reader.Close()
 	if err := rpc.WriteResponse(stream, formats.FeedStream.SelectVersion(version.GetActive()), nil); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		reader.ReceiveFilters(stream) // The return of serveFeed closes stream.
+	}()
 	if err := s.sendFrames(ctx, hosted.Partition, reader, stream); ctx.Err() == nil {
 		return err
 	}

@@ -25,11 +25,6 @@ import (
 
 const methodFeed rpc.Method = "feed"
 
-type feedRequest struct {
-	Partition      slotmap.PartitionID `json:"partition"`
-	NeedsKeyEvents bool                `json:"needs_key_events"`
-}
-
 // Dependencies are the parts of a node that the Service uses.
 type Dependencies struct {
 	Monitor       *clock.Monitor
@@ -70,8 +65,8 @@ func (s *Service) ListReplicaNodes(id slotmap.PartitionID) []config.NodeID {
 }
 
 // OpenFeed implements pubsub.Sources.
-func (s *Service) OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID, needsKeyEvents bool) (io.Reader, error) {
-	formatVersion, frames, err := rpc.StartCall[uint8](ctx, s.Calls, node, methodFeed, feedRequest{id, needsKeyEvents})
+func (s *Service) OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID) (io.ReadWriter, error) {
+	formatVersion, frames, err := rpc.StartCall[uint8](ctx, s.Calls, node, methodFeed, id)
 	if err == nil && !formats.FeedStream.IsReadable(formatVersion) {
 		err = fmt.Errorf("feed stream has format version %d; %s", formatVersion, formats.FeedStream.DescribeReadable())
 	}

@@ -37,7 +37,7 @@ func (f *follower) followFeed() error {
 	s := f.session
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	first := s.openFirstStream(ctx, f.partition, s.hub.sources.ListReplicaNodes(f.partition), s.confirmLevel(f.partition, levelNone))
+	first := s.openFirstStream(ctx, f.partition, s.hub.sources.ListReplicaNodes(f.partition))
 	if first == nil {
 		return errNoReplica
 	}
@@ -54,6 +54,8 @@ func (f *follower) followFeed() error {
 			err = f.deliverExecution(frame)
 		case feed.FrameSlots:
 			err = s.applySlots(f.current.ctx, f.partition, frame.Slots)
+		case feed.FrameFilter:
+			s.updateState(func() { s.appliedRevisions[f.partition] = frame.FilterRevision })
 		case feed.FrameNotServing:
 			f.isSourceLeaving = true
 		case feed.FrameCheckpoint:
@@ -67,7 +69,7 @@ func (f *follower) followFeed() error {
 
 func (f *follower) adoptStream(next *stream) {
 	f.current, f.successor, f.highestPosition, f.isSourceLeaving = next, nil, next.startPosition, false
-	f.session.confirmLevel(f.partition, next.level)
+	f.session.hub.goroutines.Go(func() { f.session.sendFilters(next) })
 }
 
 func (f *follower) deliverExecution(frame *feed.Frame) error {
@@ -104,19 +106,19 @@ func (f *follower) advanceSuccessor(ctx context.Context, checkpoint order.Positi
 	}
 }
 
-// startSearch opens a successor in the background, unless the current stream is the nearest, serves and has the required level.
+// startSearch opens a successor in the background, unless the current stream is the nearest and its replica serves.
 func (f *follower) startSearch(ctx context.Context) {
 	s := f.session
-	level, nodes := s.confirmLevel(f.partition, f.current.level), s.hub.sources.ListReplicaNodes(f.partition)
+	nodes := s.hub.sources.ListReplicaNodes(f.partition)
 	if len(nodes) == 0 || time.Now().Before(f.nextSearchTime) {
 		return
 	}
-	if level == f.current.level && !f.isSourceLeaving {
+	if !f.isSourceLeaving {
 		if nodes = nodes[:1]; nodes[0] == f.current.node {
 			return
 		}
 	}
 	results := make(chan *stream, 1)
 	f.searchResults = results
-	s.hub.goroutines.Go(func() { results <- s.openFirstStream(ctx, f.partition, nodes, level) })
+	s.hub.goroutines.Go(func() { results <- s.openFirstStream(ctx, f.partition, nodes) })
 }

@@ -24,8 +24,9 @@ type Sources interface {
 	ListPartitions() []slotmap.PartitionID
 	// ListReplicaNodes returns the nodes of a partition's replicas, the nearest first.
 	ListReplicaNodes(id slotmap.PartitionID) []config.NodeID
-	// OpenFeed returns the frames of a replica that has executed every acknowledged write. A Read fails once ctx ends.
-	OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID, needsKeyEvents bool) (io.Reader, error)
+	// OpenFeed returns the frames of a replica that has executed every acknowledged write. Writes go to
+	// feed.Reader.ReceiveFilters. Both directions fail once ctx ends.
+	OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID) (io.ReadWriter, error)
 	// ReadSetting is a linearizable read.
 	ReadSetting(ctx context.Context) (feed.Setting, error)
 	// ReadSlots returns a table with every slot migration that was fenced before the call.
@@ -48,7 +49,7 @@ type Hub struct {
 	waiters            []Client
 	isClosed           bool
 	subscriberCount    int
-	subscriptionCounts [levelCount]int
+	subscriptionCounts map[feed.Interest]int
 	gapCount           uint64
 }
 
@@ -62,7 +63,7 @@ type Statistics struct {
 
 // New returns a Hub that does nothing until its first subscription.
 func New(sources Sources, logger *slog.Logger) *Hub {
-	return &Hub{sources: sources, logger: logger, index: newTopicIndex()}
+	return &Hub{sources: sources, logger: logger, index: newTopicIndex(), subscriptionCounts: map[feed.Interest]int{}}
 }
 
 // Close disconnects the subscribers and stops following the feeds. It can be repeated.
@@ -74,15 +75,19 @@ func (h *Hub) Close() {
 	h.goroutines.Wait()
 }
 
-// requireLevelLocked reports whether the node receives every event of level. Otherwise it starts to.
-func (h *Hub) requireLevelLocked(level feedLevel) bool {
+// requireEventsLocked reports whether the node receives every event that names can match. Otherwise it starts to.
+func (h *Hub) requireEventsLocked(kind Kind, names [][]byte) bool {
 	if h.isClosed {
 		return false
 	}
 	if h.session == nil {
-		h.session = startSession(h, level)
+		h.session = startSession(h)
 	}
-	return h.session.requireLevel(level)
+	isReady := true
+	for _, name := range names {
+		isReady = h.session.requireInterest(getInterest(kind, name)) && isReady
+	}
+	return isReady
 }
 
 func (h *Hub) endSession(ended *session, cause error) {
@@ -129,15 +134,11 @@ func (h *Hub) wakeWaitersLocked() {
 	h.waiters = nil
 }
 
-// releaseUnusedLevel ends or lowers s, if no subscription needs its level now or has requested it since the last call.
-func (h *Hub) releaseUnusedLevel(s *session) {
+// releaseUnusedInterests ends s if it has no interest left.
+func (h *Hub) releaseUnusedInterests(s *session) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	usedLevel := levelKeyEvents
-	for usedLevel > levelNone && h.subscriptionCounts[usedLevel] == 0 {
-		usedLevel--
-	}
-	if s.lowerLevel(usedLevel) == levelNone {
+	if s.releaseInterests(h.subscriptionCounts) == 0 {
 		h.endSessionLocked(s, nil)
 	}
 	h.wakeWaitersLocked() // This drops those that have timed out.

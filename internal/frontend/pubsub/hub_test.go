@@ -88,7 +88,7 @@ func (c *fakeCluster) executeWrites(id replicaID, timestamps ...order.Timestamp)
 			f, position, payload := &c.replicas[id].feed, order.Position{Timestamp: timestamp}, fmt.Append(nil, timestamp)
 			if f.StartExecution(position); f.GetBuffer() != nil {
 				f.GetBuffer().AddEvent(feed.Event{Subject: []byte("a"), Payload: payload})
-				f.GetBuffer().AddEvent(feed.Event{Class: feed.ClassGeneric, Subject: []byte("k"), Payload: append([]byte("key"), payload...)})
+				f.GetBuffer().AddEvent(feed.Event{Class: feed.ClassGeneric, Slot: slotmap.GetSlot([]byte("k")), Subject: []byte("k"), Payload: append([]byte("key"), payload...)})
 				f.GetBuffer().CommitEvents()
 			}
 			f.FinishExecution(position)
@@ -146,16 +146,19 @@ func (c *fakeCluster) ReadSlots(context.Context) (merged slotmap.Table, _ error)
 	return merged, nil
 }
 
-func (c *fakeCluster) OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID, needsKeyEvents bool) (io.Reader, error) {
+func (c *fakeCluster) OpenFeed(ctx context.Context, node config.NodeID, id slotmap.PartitionID) (io.ReadWriter, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	replica := c.replicas[replicaID{id, node}]
 	if replica == nil || replica.isLeaving {
 		return nil, errors.New("the replica is not serving")
 	}
-	reader := replica.feed.AddReader(needsKeyEvents)
+	reader := replica.feed.AddReader()
 	context.AfterFunc(ctx, reader.Close)
-	return readFunction(func(buffer []byte) (int, error) {
+	input, output := io.Pipe()
+	context.AfterFunc(ctx, func() { _ = input.Close() })
+	go reader.ReceiveFilters(input)
+	return fakeStream{output, func(buffer []byte) (int, error) {
 		frames, _, err := reader.TakeFrames(ctx, nil)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -163,12 +166,15 @@ func (c *fakeCluster) OpenFeed(ctx context.Context, node config.NodeID, id slotm
 			frames = slices.Concat(feed.AppendFrame(nil, feed.Frame{Kind: feed.FrameNotServing}, nil), frames)
 		}
 		return copy(buffer, feed.AppendFrame(frames, feed.Frame{Kind: feed.FrameSlots, Slots: replica.slots}, nil)), err
-	}), nil
+	}}, nil
 }
 
-type readFunction func([]byte) (int, error)
+type fakeStream struct {
+	io.Writer
+	read func([]byte) (int, error)
+}
 
-func (read readFunction) Read(buffer []byte) (int, error) { return read(buffer) }
+func (s fakeStream) Read(buffer []byte) (int, error) { return s.read(buffer) }
 
 // openSuccessor makes nearReplica leave, and farReplica start its feed after executedTimestamps.
 func (c *fakeCluster) openSuccessor(executedTimestamps ...order.Timestamp) {
@@ -265,7 +271,6 @@ func TestFeedHasOnlyTheEventsThatSubscriptionsNeed(t *testing.T) {
 	runWithSubscriber(t, []replicaID{nearReplica}, func(c *fakeCluster) {
 		const channel = keyspacePrefix + "k"
 		c.requireSubscribe(channel, false)
-		c.waitWithCheckpoints(4*time.Second, 1)
 		c.requireSubscribe(channel, true)
 		c.waitWithCheckpoints(3*lingerInterval, 1)
 		c.executeWrites(nearReplica, 10)
@@ -274,7 +279,7 @@ func TestFeedHasOnlyTheEventsThatSubscriptionsNeed(t *testing.T) {
 		c.executeWrites(nearReplica, 11)
 		c.requireReceived("10 key10 11")
 		source := &c.replicas[nearReplica].feed
-		if source.StartExecution(order.Position{}); source.GetBuffer().NeedsKeyEvents {
+		if source.StartExecution(order.Position{}); source.GetBuffer().Filter != nil {
 			c.t.Error("the replica records key events without a subscription to any")
 		}
 		c.subscriber.Close()

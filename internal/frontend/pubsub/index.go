@@ -3,7 +3,6 @@ package pubsub
 import (
 	"iter"
 	"slices"
-	"strings"
 )
 
 // Kind is a namespace of subscriptions.
@@ -44,17 +43,6 @@ type topicIndex struct {
 
 func newTopicIndex() topicIndex {
 	return topicIndex{topics: [KindCount]map[string]*topic{{}, {}, {}}, patterns: patternIndex{newLiteralTable(), newLiteralTable()}}
-}
-
-// getRequiredLevel returns levelKeyEvents if the topic can match the channel of a keyspace notification.
-func getRequiredLevel(kind Kind, name []byte) feedLevel {
-	prefix := getLiteralPrefix(name)
-	for _, reserved := range [...]string{keyspacePrefix, keyEventPrefix} {
-		if kind != KindShardChannel && strings.HasPrefix(prefix, reserved) || kind == KindPattern && strings.HasPrefix(reserved, prefix) {
-			return levelKeyEvents
-		}
-	}
-	return levelMessages
 }
 
 func (x *topicIndex) addSubscription(kind Kind, name string, added *subscription) {

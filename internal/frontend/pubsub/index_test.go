@@ -6,7 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 func FuzzPatternIndex(f *testing.F) {
@@ -22,9 +24,7 @@ func FuzzPatternIndex(f *testing.F) {
 		for position, pattern := range patterns {
 			var actual []string
 			for _, matched := range index.iterateMatches(KindChannel, []byte(channel)) {
-				if actual = append(actual, string(matched.name)); getRequiredLevel(KindPattern, matched.name) < getRequiredLevel(KindChannel, []byte(channel)) {
-					t.Fatalf("%q matches %q, but requires no key events", matched.name, channel)
-				}
+				actual = append(actual, string(matched.name))
 			}
 			expected := slices.DeleteFunc(slices.Clone(patterns[position:]), func(p string) bool { return !registry.MatchPattern([]byte(p), []byte(channel)) })
 			if slices.Sort(actual); !slices.Equal(actual, expected) {
@@ -34,6 +34,25 @@ func FuzzPatternIndex(f *testing.F) {
 		}
 		if len(index.topics[KindPattern])+len(index.patterns.prefixes.lengths)+len(index.patterns.infixes.lengths) > 0 {
 			t.Fatalf("the index is %+v after the removal of all patterns", index)
+		}
+	})
+}
+
+func FuzzInterest(f *testing.F) {
+	for _, name := range strings.Fields(`* __key* __keyspace@*__:{a}* __keyevent@0__:set __keyevent@0__:s* __keyspace@0__:{a}* __keyspace@0__:{a* __keyspace@0__:{}* __keyspace@0__:a*`) {
+		for _, key := range strings.Fields("a* ab {a}b {ab} {}a {b}__:{a}") {
+			f.Add([]byte(name), key, "et")
+		}
+	}
+	f.Fuzz(func(t *testing.T, name []byte, key, eventSuffix string) {
+		event := "s" + eventSuffix
+		for _, channel := range []string{keyspacePrefix + key, keyEventPrefix + event} {
+			for kind, isMatch := range []bool{KindChannel: string(name) == channel, KindPattern: registry.MatchPattern(name, []byte(channel))} {
+				var filter feed.Filter
+				if filter.AddInterest(getInterest(Kind(kind), name)); isMatch && !filter.SelectsKeyEvent(slotmap.GetSlot([]byte(key)), feed.GetNameInterest(event)) {
+					t.Fatalf("%q of kind %d matches %q, which its interest does not select", name, kind, channel)
+				}
+			}
 		}
 	})
 }

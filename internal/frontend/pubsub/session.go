@@ -14,19 +14,8 @@ import (
 const (
 	// retryInterval follows a failed call, and separates the checks for new partitions.
 	retryInterval = 100 * time.Millisecond
-	// lingerInterval is the least time for which a level outlives its last request, so that short subscriptions wait for no feed.
+	// lingerInterval is the least time for which an interest outlives its last request, so that short subscriptions wait for no feed.
 	lingerInterval = 30 * time.Second
-)
-
-// feedLevel says which events a feed has.
-type feedLevel uint8
-
-const (
-	levelNone feedLevel = iota
-	levelMessages
-	// levelKeyEvents includes levelMessages.
-	levelKeyEvents
-	levelCount
 )
 
 // session is a period in which the node follows the feeds without a gap.
@@ -38,17 +27,20 @@ type session struct {
 	mutex  sync.Mutex
 	owners slotOwners
 	// ownersChanged is closed and replaced at each change of owners.
-	ownersChanged chan struct{}
-	// levels has an element for each running follower: the level that it will keep until requiredLevel falls.
-	levels map[slotmap.PartitionID]feedLevel
-	// requestedLevel is the highest argument of requireLevel since lowerLevel.
-	requiredLevel, requestedLevel feedLevel
-	hasSetting                    bool
+	ownersChanged  chan struct{}
+	interests      map[feed.Interest]interestState
+	filterRevision uint64
+	// filterChanged is closed and replaced at each change of filterRevision.
+	filterChanged chan struct{}
+	// appliedRevisions has an element for each running follower: its latest feed.FrameFilter.
+	appliedRevisions map[slotmap.PartitionID]uint64
+	// hasSetting implies that owners is complete.
+	hasSetting bool
 }
 
-func startSession(h *Hub, level feedLevel) *session {
+func startSession(h *Hub) *session {
 	s := &session{
-		hub: h, requiredLevel: level, levels: map[slotmap.PartitionID]feedLevel{},
+		hub: h, interests: map[feed.Interest]interestState{}, filterChanged: make(chan struct{}), appliedRevisions: map[slotmap.PartitionID]uint64{},
 		owners: slotOwners{tables: map[slotmap.PartitionID]slotmap.Table{}}, ownersChanged: make(chan struct{}),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -64,7 +56,7 @@ func (s *session) maintainFollowers() {
 		}
 		if time.Now().After(releaseTime) {
 			releaseTime = time.Now().Add(lingerInterval)
-			s.hub.releaseUnusedLevel(s)
+			s.hub.releaseUnusedInterests(s)
 		}
 	}
 }
@@ -73,8 +65,8 @@ func (s *session) startFollowers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range s.hub.sources.ListPartitions() {
-		if _, isRunning := s.levels[id]; !isRunning {
-			s.levels[id] = levelNone
+		if _, isRunning := s.appliedRevisions[id]; !isRunning {
+			s.appliedRevisions[id] = 0
 			f := &follower{dispatcher: dispatcher{session: s}, partition: id}
 			s.hub.goroutines.Go(func() { s.removeFollower(id, f.followFeed()) })
 		}
@@ -87,7 +79,8 @@ func (s *session) removeFollower(id slotmap.PartitionID, cause error) {
 	defer s.hub.mutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.levels, id)
+	defer s.hub.wakeWaitersLocked()
+	delete(s.appliedRevisions, id)
 	delete(s.owners.tables, id)
 	if s.owners.ownsSlots(id) {
 		s.hub.endSessionLocked(s, fmt.Errorf("the feed of partition %d has ended: %w", id, cause))
@@ -106,56 +99,12 @@ func (s *session) loadSetting() {
 	})
 }
 
-// getReadyLevelLocked returns the level whose events the node receives from every partition.
-func (s *session) getReadyLevelLocked() feedLevel {
-	if !s.owners.isComplete() {
-		return levelNone
-	}
-	level := levelMessages
-	if s.hasSetting {
-		level = levelKeyEvents
-	}
-	for id := range s.owners.tables {
-		level = min(level, s.levels[id])
-	}
-	return level
-}
-
-// updateState calls updateLocked, and wakes the waiting subscribers if that raises the ready level.
+// updateState calls updateLocked, and wakes the waiting subscribers.
 func (s *session) updateState(updateLocked func()) {
 	s.mutex.Lock()
-	previous := s.getReadyLevelLocked()
 	updateLocked()
-	isRaised := s.getReadyLevelLocked() > previous
 	s.mutex.Unlock()
-	if isRaised {
-		s.hub.wakeWaiters()
-	}
-}
-
-// requireLevel makes the followers provide level, and reports whether they all do.
-func (s *session) requireLevel(level feedLevel) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.requiredLevel, s.requestedLevel = max(s.requiredLevel, level), max(s.requestedLevel, level)
-	return s.getReadyLevelLocked() >= level
-}
-
-// lowerLevel returns the new requiredLevel, which is at least usedLevel.
-func (s *session) lowerLevel(usedLevel feedLevel) feedLevel {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.requiredLevel, s.requestedLevel = min(s.requiredLevel, max(usedLevel, s.requestedLevel)), levelNone
-	for id, level := range s.levels {
-		s.levels[id] = min(level, s.requiredLevel)
-	}
-	return s.requiredLevel
-}
-
-// confirmLevel records the level of a follower that is not changing its stream, and returns that of its next stream.
-func (s *session) confirmLevel(id slotmap.PartitionID, level feedLevel) (requiredLevel feedLevel) {
-	s.updateState(func() { s.levels[id], requiredLevel = min(level, s.requiredLevel), s.requiredLevel })
-	return requiredLevel
+	s.hub.wakeWaiters()
 }
 
 // applySlots takes a feed.FrameSlots. A partition that joins a running session must not have received a slot yet.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -17,10 +18,9 @@ const stallTimeout = 5 * time.Second
 
 var errStalled = fmt.Errorf("its replica has made no progress for %v", stallTimeout)
 
-// stream is the feed of one replica.
+// stream is the feed of one replica. It has all events until sendFilters starts.
 type stream struct {
-	node  config.NodeID
-	level feedLevel
+	node config.NodeID
 	// startPosition is that above which the stream has every execution.
 	startPosition order.Position
 
@@ -28,12 +28,13 @@ type stream struct {
 	cancel   context.CancelCauseFunc
 	watchdog *time.Timer
 	decoder  *feed.Decoder
+	output   io.Writer
 }
 
 // openFirstStream returns a stream from the first of nodes that provides one, or nil.
-func (s *session) openFirstStream(ctx context.Context, id slotmap.PartitionID, nodes []config.NodeID, level feedLevel) *stream {
+func (s *session) openFirstStream(ctx context.Context, id slotmap.PartitionID, nodes []config.NodeID) *stream {
 	for _, node := range nodes {
-		opened := &stream{node: node, level: level}
+		opened := &stream{node: node}
 		opened.ctx, opened.cancel = context.WithCancelCause(ctx)
 		opened.watchdog = time.AfterFunc(stallTimeout, func() { opened.cancel(errStalled) })
 		if opened.readFirstCheckpoint(s.hub.sources, id) == nil {
@@ -45,11 +46,11 @@ func (s *session) openFirstStream(ctx context.Context, id slotmap.PartitionID, n
 }
 
 func (s *stream) readFirstCheckpoint(sources Sources, id slotmap.PartitionID) error {
-	input, err := sources.OpenFeed(s.ctx, s.node, id, s.level == levelKeyEvents)
+	connection, err := sources.OpenFeed(s.ctx, s.node, id)
 	if err != nil {
 		return err
 	}
-	for s.decoder = feed.NewDecoder(input); ; {
+	for s.decoder, s.output = feed.NewDecoder(connection), connection; ; {
 		frame, err := s.readFrame()
 		if err != nil {
 			return err

@@ -44,16 +44,12 @@ func (s *Subscriber) GetHeldBytes() int { return s.heldBytes }
 // HasSubscriptions reports whether the connection is in subscribed mode.
 func (s *Subscriber) HasSubscriptions() bool { return s.heldBytes > 0 }
 
-// Subscribe adds and acknowledges each of names. It returns false, without effect, until the node follows every partition.
+// Subscribe adds and acknowledges each of names. It returns false, without effect, until the node receives their events.
 func (s *Subscriber) Subscribe(kind Kind, names [][]byte) bool {
-	level := levelMessages
-	for _, name := range names {
-		level = max(level, getRequiredLevel(kind, name))
-	}
 	h := s.hub
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.requireLevelLocked(level) {
+	if !h.requireEventsLocked(kind, names) {
 		h.waiters = append(h.waiters, s.client)
 		return false
 	}
@@ -114,7 +110,7 @@ func (s *Subscriber) countSubscriptionLocked(kind Kind, name []byte, delta int) 
 	s.hub.subscriberCount -= min(s.heldBytes, 1)
 	s.heldBytes += delta * EstimateBytes(name)
 	s.hub.subscriberCount += min(s.heldBytes, 1)
-	s.hub.subscriptionCounts[getRequiredLevel(kind, name)] += delta
+	s.hub.subscriptionCounts[getInterest(kind, name)] += delta
 }
 
 // sendAcknowledgementLocked counts shard channels apart from the other kinds, as Redis does.

@@ -53,16 +53,18 @@ func (s *memorySources) ReadSetting(context.Context) (feed.Setting, error) {
 	return command.ParseNotificationReply(s.executeOperation(command.CompileNotificationRead(command.KindRead)))
 }
 
-func (s *memorySources) OpenFeed(ctx context.Context, _ config.NodeID, _ slotmap.PartitionID, needsKeyEvents bool) (io.Reader, error) {
+func (s *memorySources) OpenFeed(ctx context.Context, _ config.NodeID, _ slotmap.PartitionID) (io.ReadWriter, error) {
 	if s.isDown.Load() {
 		return nil, errors.New("the replica is down")
 	}
-	input, output := io.Pipe()
+	input, output := net.Pipe()
 	context.AfterFunc(ctx, func() { _ = input.Close() })
-	reader := s.feed.AddReader(needsKeyEvents)
+	reader := s.feed.AddReader()
 	go func() {
 		defer reader.Close()
-		output.CloseWithError(timer.PollUntil(ctx, time.Millisecond, func() (bool, error) {
+		defer func() { _ = output.Close() }()
+		go reader.ReceiveFilters(output)
+		_ = timer.PollUntil(ctx, time.Millisecond, func() (bool, error) {
 			s.mutex.Lock()
 			s.feed.AddCheckpoint(order.Position{Epoch: 1, Timestamp: s.now})
 			s.mutex.Unlock()
@@ -71,7 +73,7 @@ func (s *memorySources) OpenFeed(ctx context.Context, _ config.NodeID, _ slotmap
 				_, err = output.Write(feed.AppendFrame(frames, feed.Frame{Kind: feed.FrameSlots, Slots: slotmap.DivideEvenly(s.ListPartitions())}, nil))
 			}
 			return false, err
-		}))
+		})
 	}()
 	return input, nil
 }

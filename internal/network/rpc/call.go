@@ -127,8 +127,9 @@ func readLine(stream io.Reader) (line []byte, remainder io.Reader, err error) {
 	return line, reader, err
 }
 
-// StartCall is OpenStream for a method that begins with WriteResponse. remainder can be read until ctx ends.
-func StartCall[Result any](ctx context.Context, e *Endpoint, target config.NodeID, name Method, arguments any) (result Result, remainder io.Reader, _ error) {
+// StartCall is OpenStream for a method that begins with WriteResponse. The stream can be used until ctx ends.
+func StartCall[Result any](ctx context.Context, e *Endpoint, target config.NodeID, name Method, arguments any) (result Result, _ io.ReadWriter, _ error) {
+	var remainder io.Reader
 	var line []byte
 	var response callResponse
 	connection, err := e.OpenStream(ctx, target, name, arguments)
@@ -145,7 +146,7 @@ func StartCall[Result any](ctx context.Context, e *Endpoint, target config.NodeI
 		return result, nil, remoteError{response.Error, response.Sentinel}
 	}
 	err = json.Unmarshal(response.Result, &result)
-	return result, remainder, err
+	return result, bufferedConnection{connection, remainder}, err
 }
 
 // CallNode runs a method of AddMethod at any node, this one included.

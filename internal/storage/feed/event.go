@@ -49,15 +49,22 @@ func serializeEvent(c *codec.Coder, e *Event) {
 	codec.Bytes(c, &e.Payload)
 }
 
+// eventSummary locates an event in Buffer.encoded, and has what a Filter tests.
+type eventSummary struct {
+	end  int
+	slot uint16
+	name Interest
+}
+
 // Buffer collects the events of one execution. Only committed ones are published.
 type Buffer struct {
-	// NeedsKeyEvents is false if no reader would get them.
-	NeedsKeyEvents bool
+	// Filter is the union of those of the readers. It is nil if they select no key event.
+	Filter *Filter
 	// HasSlot, unless nil, selects the events that AddEvent keeps.
-	HasSlot func(slot uint16) bool
-	// messages is allEvents without the key events.
-	allEvents, messages []byte
-	isCommitted         bool
+	HasSlot     func(slot uint16) bool
+	encoded     []byte
+	summaries   []eventSummary
+	isCommitted bool
 }
 
 // AddEvent copies event.
@@ -65,17 +72,31 @@ func (b *Buffer) AddEvent(event Event) {
 	if b.HasSlot != nil && !b.HasSlot(event.Slot) {
 		return
 	}
-	start, encoder := len(b.allEvents), codec.NewEncoder(b.allEvents)
+	encoder := codec.NewEncoder(b.encoded)
 	serializeEvent(encoder, &event)
-	if b.allEvents = encoder.GetBytes(); !event.Class.IsKeyEvent() {
-		b.messages = append(b.messages, b.allEvents[start:]...)
+	summary := eventSummary{end: len(encoder.GetBytes()), slot: event.Slot, name: InterestMessages}
+	if event.Class.IsKeyEvent() {
+		summary.name = GetNameInterest(event.Payload)
 	}
+	b.encoded, b.summaries = encoder.GetBytes(), append(b.summaries, summary)
+}
+
+// appendSelected appends the encoded events that a reader with filter gets.
+func (b *Buffer) appendSelected(selected []byte, filter *Filter) []byte {
+	start := 0
+	for _, summary := range b.summaries {
+		if summary.name == InterestMessages || filter.SelectsKeyEvent(summary.slot, summary.name) {
+			selected = append(selected, b.encoded[start:summary.end]...)
+		}
+		start = summary.end
+	}
+	return selected
 }
 
 // DiscardEvents empties b, which may be nil.
 func (b *Buffer) DiscardEvents() {
 	if b != nil {
-		b.allEvents, b.messages, b.isCommitted = b.allEvents[:0], b.messages[:0], false
+		b.encoded, b.summaries, b.isCommitted = b.encoded[:0], b.summaries[:0], false
 	}
 }
 

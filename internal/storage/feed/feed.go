@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,11 +31,14 @@ var (
 // Only the goroutine that has the state machine may call StartExecution, GetBuffer, FinishExecution and AddCheckpoint.
 // The zero value is ready for use.
 type Feed struct {
-	readerCount, keyReaderCount atomic.Int32
+	hasReaders atomic.Bool
+	// filter is the next value of Buffer.Filter.
+	filter atomic.Pointer[Filter]
 
 	highestPosition order.Position
 	buffer          Buffer
 	isRecording     bool
+	selected        []byte // a buffer
 
 	mutex   sync.Mutex
 	readers []*Reader
@@ -41,12 +46,12 @@ type Feed struct {
 
 // Reader has the frames of every execution that started after AddReader, until its error.
 type Reader struct {
-	feed           *Feed
-	needsKeyEvents bool
-	wakeups        chan struct{}
+	feed    *Feed
+	wakeups chan struct{}
 
 	// Guarded by Feed.mutex.
 	frames     []byte
+	filter     Filter
 	checkpoint order.Position
 	err        error
 }
@@ -56,7 +61,9 @@ func (f *Feed) StartExecution(position order.Position) {
 	if f.highestPosition.IsBefore(position) {
 		f.highestPosition = position
 	}
-	f.isRecording, f.buffer.NeedsKeyEvents = f.readerCount.Load() > 0, f.keyReaderCount.Load() > 0
+	if f.isRecording = f.hasReaders.Load(); f.isRecording {
+		f.buffer.Filter = f.filter.Load()
+	}
 }
 
 // GetBuffer returns nil outside an execution, and if there is no reader.
@@ -76,18 +83,17 @@ func (f *Feed) FinishExecution(position order.Position) {
 
 func (f *Feed) publishEvents(position order.Position) {
 	b := &f.buffer
-	if b.isCommitted && len(b.allEvents) > 0 {
+	if b.isCommitted && len(b.encoded) > 0 {
 		f.mutex.Lock()
 		for _, r := range f.readers {
-			if header := (Frame{Kind: FrameExecution, Position: position}); r.needsKeyEvents {
-				r.addFrameLocked(header, b.allEvents)
-			} else if len(b.messages) > 0 {
-				r.addFrameLocked(header, b.messages)
+			if f.selected = b.appendSelected(f.selected[:0], &r.filter); len(f.selected) > 0 {
+				r.addFrameLocked(Frame{Kind: FrameExecution, Position: position}, f.selected)
 			}
 		}
+		f.selected = reuseBuffer(f.selected)
 		f.mutex.Unlock()
 	}
-	f.isRecording, f.buffer = false, Buffer{allEvents: reuseBuffer(b.allEvents), messages: reuseBuffer(b.messages)}
+	f.isRecording, f.buffer = false, Buffer{encoded: reuseBuffer(b.encoded), summaries: b.summaries[:0]}
 }
 
 func reuseBuffer(buffer []byte) []byte {
@@ -120,13 +126,14 @@ func (f *Feed) FailReaders(err error) {
 	}
 }
 
-// AddReader returns a Reader, which the caller must close.
-func (f *Feed) AddReader(needsKeyEvents bool) *Reader {
-	r := &Reader{feed: f, needsKeyEvents: needsKeyEvents, wakeups: make(chan struct{}, 1)}
+// AddReader returns a Reader of all events, which the caller must close.
+func (f *Feed) AddReader() *Reader {
+	r := &Reader{feed: f, wakeups: make(chan struct{}, 1)}
+	r.filter.AddInterest(InterestAllKeys)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.readers = append(f.readers, r)
-	r.adjustCounts(1)
+	f.mergeFiltersLocked()
 	return r
 }
 
@@ -136,13 +143,37 @@ func (r *Reader) Close() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.readers = slices.DeleteFunc(f.readers, func(other *Reader) bool { return other == r })
-	r.adjustCounts(-1)
+	f.mergeFiltersLocked()
 }
 
-func (r *Reader) adjustCounts(delta int32) {
-	if r.feed.readerCount.Add(delta); r.needsKeyEvents {
-		r.feed.keyReaderCount.Add(delta)
+// SetFilter applies filter to the executions that start afterwards, and confirms that with a FrameFilter.
+func (r *Reader) SetFilter(filter *Filter) {
+	r.feed.mutex.Lock()
+	defer r.feed.mutex.Unlock()
+	r.filter = *filter
+	r.feed.mergeFiltersLocked()
+	r.addFrameLocked(Frame{Kind: FrameFilter, FilterRevision: filter.Revision}, nil)
+}
+
+// ReceiveFilters calls SetFilter for each Filter in input, until that fails or ends.
+func (r *Reader) ReceiveFilters(input io.Reader) {
+	for filter := new(Filter); binary.Read(input, binary.LittleEndian, filter) == nil; {
+		r.SetFilter(filter)
 	}
+}
+
+func (f *Feed) mergeFiltersLocked() {
+	merged := new(Filter)
+	for _, r := range f.readers {
+		for index := range merged.Bits {
+			merged.Bits[index] |= r.filter.Bits[index]
+		}
+	}
+	if *merged == (Filter{}) {
+		merged = nil
+	}
+	f.filter.Store(merged)
+	f.hasReaders.Store(len(f.readers) > 0)
 }
 
 func (r *Reader) addFrameLocked(header Frame, encodedEvents []byte) {

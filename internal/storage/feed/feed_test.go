@@ -8,11 +8,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 func TestOnlyTheSlowReaderFails(t *testing.T) {
 	var f Feed
-	slow, fast, payload := f.AddReader(false), f.AddReader(false), make([]byte, 1<<20)
+	slow, fast, payload := f.AddReader(), f.AddReader(), make([]byte, 1<<20)
 	for range MaxBacklogBytes/len(payload) + 2 {
 		f.StartExecution(order.Position{})
 		f.GetBuffer().AddEvent(Event{Payload: payload})
@@ -29,7 +30,7 @@ func TestOnlyTheSlowReaderFails(t *testing.T) {
 
 func TestUncommittedEventsAreDropped(t *testing.T) {
 	var f Feed
-	reader := f.AddReader(true)
+	reader := f.AddReader()
 	f.StartExecution(order.Position{})
 	f.GetBuffer().AddEvent(Event{})
 	f.FinishExecution(order.Position{})
@@ -39,12 +40,37 @@ func TestUncommittedEventsAreDropped(t *testing.T) {
 	}
 }
 
-func encodeFrame(frame Frame) []byte {
-	var events Buffer
-	for _, event := range frame.Events {
-		events.AddEvent(event)
+func TestEachReaderGetsOnlyItsEvents(t *testing.T) {
+	var f Feed
+	events := []Event{{}, {ClassString, 1, []byte("a"), []byte("set")}, {ClassExpired, 2, []byte("b"), []byte("expired")}}
+	expected := map[Interest][]Event{InterestMessages: events[:1], 1: events[:2], GetNameInterest("expired"): {events[0], events[2]}, InterestAllKeys: events}
+	readers := map[Interest]*Reader{}
+	for interest := range expected {
+		filter := Filter{Revision: 7}
+		filter.AddInterest(interest)
+		readers[interest] = f.AddReader()
+		readers[interest].SetFilter(&filter)
 	}
-	return AppendFrame(nil, frame, events.allEvents)
+	f.StartExecution(order.Position{})
+	for _, event := range events {
+		f.GetBuffer().AddEvent(event)
+	}
+	f.GetBuffer().CommitEvents()
+	f.FinishExecution(order.Position{})
+	for interest, reader := range readers {
+		frames, _, _ := reader.TakeFrames(t.Context(), nil)
+		if !bytes.Equal(frames, append(encodeFrame(Frame{Kind: FrameFilter, FilterRevision: 7}), encodeFrame(Frame{Events: expected[interest]})...)) {
+			t.Errorf("the reader of interest %d took %q, expected %v", interest, frames, expected[interest])
+		}
+	}
+}
+
+func encodeFrame(frame Frame) []byte {
+	encoder := codec.NewEncoder(nil)
+	for _, event := range frame.Events {
+		serializeEvent(encoder, &event)
+	}
+	return AppendFrame(nil, frame, encoder.GetBytes())
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -29,6 +29,8 @@ const (
 	FrameSlots
 	// FrameNotServing advises the receiver to change to another replica.
 	FrameNotServing
+	// FrameFilter states that the replica applies the Filter with FilterRevision.
+	FrameFilter
 )
 
 // Frame is the unit of a feed's stream.
@@ -37,6 +39,7 @@ type Frame struct {
 	Position, HighestPosition order.Position
 	Events                    []Event
 	Slots                     slotmap.Table
+	FilterRevision            uint64
 }
 
 func serializePosition(c *codec.Coder, position *order.Position) {
@@ -53,6 +56,8 @@ func serializeFrameHeader(c *codec.Coder, f *Frame) {
 		serializePosition(c, &f.HighestPosition)
 	case FrameSlots:
 		slotmap.SerializeTable(c, &f.Slots)
+	case FrameFilter:
+		codec.Unsigned(c, &f.FilterRevision)
 	case FrameNotServing:
 	default:
 		c.Fail("unknown frame kind %d", f.Kind)

@@ -11,7 +11,7 @@ import (
 
 func TestInstallEndsFeedReaders(t *testing.T) {
 	m := newChangingSource(t, largeLimits)
-	reader := m.AddFeedReader(false)
+	reader := m.AddFeedReader()
 	stream, _ := history{{key: "a"}}.exportState(t, 1)
 	staged, err := m.ReceiveSnapshot(bytes.NewReader(stream))
 	testutil.RequireNoError(t, err)

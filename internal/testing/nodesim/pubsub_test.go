@@ -40,10 +40,16 @@ func (s *counterSubscriber) readConnection(ctx context.Context, p procedure) {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	_, _ = connection.Write(resp.AppendRequest(nil, "PSUBSCRIBE", "*:counter*"))
+	arguments := []string{"PSUBSCRIBE", "values:*"}
+	for index := range counterCount {
+		arguments = append(arguments, fmt.Sprint("__keyspace@0__:counter", index))
+	}
+	_, _ = connection.Write(resp.AppendRequest(nil, arguments...))
 	input, previousPayloads := resp.NewReplyReader(connection), map[string]string{}
-	if reply, _ := input.ReadValue(); len(reply.Elements) != 3 {
-		return
+	for range arguments[1:] {
+		if reply, _ := input.ReadValue(); len(reply.Elements) != 3 {
+			return
+		}
 	}
 	s.connectionCount++
 	hasValue := map[string]bool{}
