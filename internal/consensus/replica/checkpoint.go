@@ -48,6 +48,7 @@ func (s *checkpointSchedule) finishStoreFlush() { s.isFlushingStore = false }
 
 func (r *Replica) writeCheckpoint() {
 	if r.checkpoints.isDeferred = r.executor.isBatchRunning; !r.executor.isBatchRunning && r.positions.raiseCheckpointed() {
+		r.executor.machine.SetCompletePosition(r.GetCompletePosition())
 		r.transactions.rows.writeChanges(r.executor.machine)
 		r.executor.machine.Checkpoint(r.positions.stable, r.encodeCheckpointMetadata())
 		r.checkpoints.journalBytes = r.executor.machine.GetJournalBytes()

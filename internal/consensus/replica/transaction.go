@@ -33,6 +33,8 @@ type PieceMachine interface {
 	ScanExchangeRows(from, to []byte, visit func(key, value []byte) bool)
 	// GetGlobalSwitchPosition returns the position after which the result of the last effective global proposal holds.
 	GetGlobalSwitchPosition() order.Position
+	// SetCompletePosition precedes each Checkpoint, with the result of Replica.GetCompletePosition.
+	SetCompletePosition(position order.Position)
 }
 
 // transactionState has the components for transactions across partitions.

@@ -59,7 +59,9 @@ func (f *follower) followFeed() error {
 		case feed.FrameNotServing:
 			f.isSourceLeaving = true
 		case feed.FrameCheckpoint:
-			f.advanceSuccessor(ctx, frame.Position)
+			if f.advanceSuccessor(ctx, frame.Position); f.successor != nil {
+				err = context.Cause(f.successor.ctx) // Only it has the executions above its startPosition.
+			}
 		}
 		if err != nil {
 			return err

@@ -207,6 +207,22 @@ func TestSuccessorThatIsBehindRepeatsNoEvent(t *testing.T) {
 	})
 }
 
+func TestSuccessorWaitsForSuspendedProposals(t *testing.T) {
+	for delay, expected := range map[time.Duration]string{time.Second: "11 10 12", 2 * stallTimeout: "11 gap"} {
+		runWithSubscriber(t, []replicaID{nearReplica}, func(c *fakeCluster) {
+			c.openSuccessor(10, 11)
+			c.executeWrites(farReplica, 12)
+			c.executeWrites(nearReplica, 11, 12)
+			c.replicas[nearReplica].feed.CompletePosition.Timestamp = 9
+			c.waitWithCheckpoints(delay, 12)
+			c.executeWrites(nearReplica, 10)
+			c.replicas[nearReplica].feed.CompletePosition.Timestamp = 13
+			c.addCheckpoint(nearReplica, 13)
+			c.requireReceived(expected)
+		})
+	}
+}
+
 func TestEndedFeedDisconnectsSubscribers(t *testing.T) {
 	runWithSubscriber(t, []replicaID{nearReplica, otherPartition}, func(c *fakeCluster) {
 		c.updateState(func() { c.replicas[otherPartition].feed.FailReaders(feed.ErrClosed) })

@@ -35,10 +35,12 @@ type Feed struct {
 	// filter is the next value of Buffer.Filter.
 	filter atomic.Pointer[Filter]
 
-	highestPosition order.Position
-	buffer          Buffer
-	isRecording     bool
-	selected        []byte // a buffer
+	// CompletePosition, unless zero, limits AddCheckpoint. A suspended proposal executes after the checkpoints have passed it.
+	CompletePosition order.Position
+	highestPosition  order.Position
+	buffer           Buffer
+	isRecording      bool
+	selected         []byte // a buffer
 
 	mutex   sync.Mutex
 	readers []*Reader
@@ -103,10 +105,13 @@ func reuseBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// AddCheckpoint states that every proposal at or below position is executed or aborted.
+// AddCheckpoint states that every proposal at or below position is executed, aborted or suspended.
 func (f *Feed) AddCheckpoint(position order.Position) {
 	if f.highestPosition.IsBefore(position) {
 		f.highestPosition = position
+	}
+	if f.CompletePosition != (order.Position{}) && f.CompletePosition.IsBefore(position) {
+		position = f.CompletePosition
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

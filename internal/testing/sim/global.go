@@ -45,3 +45,5 @@ func (m *machine) GetGlobalSwitchPosition() order.Position {
 	m.checkAccess()
 	return m.getSwitchPosition(0)
 }
+
+func (*machine) SetCompletePosition(order.Position) {}
