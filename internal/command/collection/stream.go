@@ -126,9 +126,8 @@ func decodeEntryID(entry btree.Entry) StreamID {
 // AppendEntry adds an entry, whose ID must be above those of all others, and creates the stream unless it exists.
 func (s *Stream) AppendEntry(entry StreamEntry) error {
 	tree := s.getEntryTree()
-	key := s.buildEntryKey(entry.ID)
-	tree.SeekKey(key)
-	if err := s.insertEntry(tree, key, encodeValue(s, &entry.Words, serializeWords)); err != nil {
+	tree.SeekRank(tree.GetCount())
+	if err := s.insertEntry(tree, s.buildEntryKey(entry.ID), encodeValue(s, &entry.Words, serializeWords)); err != nil {
 		return err
 	}
 	s.SetHeader(StreamHeader{entry.ID, s.header.MaxDeletedID, max(s.header.AddedCount, s.header.AddedCount+1)})

@@ -126,7 +126,7 @@ func (c *pageCache) requestChildren(parent *page, first, last int) {
 	}
 }
 
-// Insert inserts an entry before the cursor. The last seek must have been for key, which is zero in a KindSequence.
+// Insert inserts an entry before the cursor. The last seek must have found the position of key, which is zero in a KindSequence.
 func (t *Tree) Insert(key Key, value []byte) {
 	if !t.makePathDirty() {
 		return
