@@ -1,6 +1,10 @@
 package fiber
 
-import "iter"
+import (
+	"fmt"
+	"iter"
+	"runtime/debug"
+)
 
 // maxPooledCoroutines bounds the stacks that one worker keeps.
 const maxPooledCoroutines = 64
@@ -27,12 +31,20 @@ func (p *coroutinePool) takeCoroutine() *coroutine {
 	}
 	c := new(coroutine)
 	c.switchToFiber, c.stop = iter.Pull(func(yield func(suspension) bool) {
+		defer addStackToPanic()
 		for c.switchBack = yield; c.body != nil; yield(suspension{}) {
 			c.body()
 			c.body = nil
 		}
 	})
 	return c
+}
+
+// addStackToPanic keeps the fiber's stack in a crash report, since iter.Pull repeats a panic on the worker's stack.
+func addStackToPanic() {
+	if cause := recover(); cause != nil {
+		panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack()))
+	}
 }
 
 func (p *coroutinePool) returnCoroutine(c *coroutine) {
