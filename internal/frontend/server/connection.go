@@ -266,7 +266,7 @@ func (c *connection) writeBatch(batch *request) error {
 		c.server.Refusals.countReply(reply)
 		if !current.isRead {
 			unknownCount += current.countUnknownWrites()
-		} else if (current.hasRecordedSize || current.replyKey != 0 && len(reply) >= minRecordedBytes) && resp.Type(reply[0]) != resp.TypeError {
+		} else if (current.hasRecordedSize || current.replyKey != 0 && len(reply) >= minRecordedBytes) && len(reply) > 0 && resp.Type(reply[0]) != resp.TypeError {
 			c.server.replySizes.recordSize(current.replyKey, len(reply))
 		}
 		if current.stepwiseExec != nil && len(reply) > 0 && resp.Type(reply[0]) == resp.TypeError {
