@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -22,11 +23,14 @@ type Lookahead struct {
 	// nextIndex follows the last program that was used.
 	nextIndex int
 	rows      []*rowkey.Lookup
+	// tokenBoundRow is among rows if hasToken.
+	hasToken      bool
+	tokenBoundRow rowkey.Lookup
 }
 
 type preparedProgram struct {
 	program
-	payload []byte // a copy, which program aliases
+	payload []byte
 }
 
 // locatedKey is a client key with the name of its row.
@@ -37,7 +41,7 @@ type locatedKey struct {
 
 func (k *locatedKey) getKey() []byte { return k.row.Key[rowformat.RecordPrefixBytes:] }
 
-// DecodePayloads replaces the content of l. The caller may resolve the returned rows.
+// DecodePayloads replaces the content of l, which then aliases the elements of payloads. The caller may resolve the returned rows.
 func (l *Lookahead) DecodePayloads(payloads [][]byte) []*rowkey.Lookup {
 	l.Clear()
 	for _, payload := range payloads {
@@ -49,12 +53,14 @@ func (l *Lookahead) DecodePayloads(payloads [][]byte) []*rowkey.Lookup {
 }
 
 // Clear must precede any change of the store that a resolved row would hide.
-func (l *Lookahead) Clear() { l.programs, l.nextIndex, l.rows = l.programs[:0], 0, l.rows[:0] }
+func (l *Lookahead) Clear() {
+	l.programs, l.nextIndex, l.rows, l.hasToken = l.programs[:0], 0, l.rows[:0], false
+}
 
 func (l *Lookahead) addPayload(payload []byte) {
 	p := appendReused(&l.programs)
 	p.clearProgram()
-	if p.payload = append(p.payload[:0], payload...); p.decodePayload(p.payload) != nil {
+	if p.payload = payload; p.decodePayload(payload) != nil {
 		l.programs = l.programs[:len(l.programs)-1]
 		return
 	}
@@ -64,6 +70,10 @@ func (l *Lookahead) addPayload(payload []byte) {
 	}
 	if p.tokenKey != nil {
 		l.rows = append(l.rows, &p.compactTokenRow, &p.tokenRow)
+		if p.tokenBoundRow = &l.tokenBoundRow; !l.hasToken {
+			l.tokenBoundRow.SetKey(tokenBoundKey)
+			l.rows, l.hasToken = append(l.rows, &l.tokenBoundRow), true
+		}
 	}
 }
 
@@ -91,7 +101,7 @@ func (p *program) locateKeys() {
 		p.locateKey(p.watches[index])
 	}
 	for index := range p.table.keys {
-		p.located = append(p.located, locatedKey{p.table.keys[index].hash, rowkey.NewLookup(p.table.getStorageKey(index))})
+		p.addLocatedKey(p.table.keys[index].hash, p.table.getStorageKey(index))
 	}
 	for index := 0; !p.hasTable && index < len(p.instructions); index++ {
 		for key := range iterateInstructionKeys(&p.instructions[index]) {
@@ -100,14 +110,22 @@ func (p *program) locateKeys() {
 	}
 	if start := len(p.storageKeys); p.tokenKey != nil {
 		p.storageKeys = rowformat.AppendCompactTokenKey(p.storageKeys, p.tokenKey)
-		p.compactTokenRow, p.tokenRow = rowkey.NewLookup(p.storageKeys[start:]), rowkey.NewLookup(p.tokenKey)
+		p.compactTokenRow.SetKey(p.storageKeys[start:])
+		p.tokenRow.SetKey(p.tokenKey)
 	}
 }
 
 func (p *program) locateKey(key []byte) {
 	start, hash := len(p.storageKeys), order.HashKey(key)
 	p.storageKeys = rowformat.AppendRecordKey(p.storageKeys, key, hash)
-	p.located = append(p.located, locatedKey{hash, rowkey.NewLookup(p.storageKeys[start:])})
+	p.addLocatedKey(hash, p.storageKeys[start:])
+}
+
+func (p *program) addLocatedKey(hash order.KeyHash, storageKey []byte) {
+	index := len(p.located)
+	p.located = slices.Grow(p.located, 1)[:index+1]
+	p.located[index].hash = hash
+	p.located[index].row.SetKey(storageKey)
 }
 
 // appendReused extends list by the element beyond its length, or else by a new one.

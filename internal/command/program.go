@@ -16,6 +16,8 @@ import (
 // The format versions of compiled payloads.
 const (
 	payloadVersion = 2
+	// fingerprintPayloadVersion starts an optional tokenFingerprint after the time bounds.
+	fingerprintPayloadVersion = 1
 	// tablePayloadVersion is that of a transaction with a keyTable.
 	tablePayloadVersion = 4
 	// multiSlotPayloadVersion is tablePayloadVersion for keys of several slots.
@@ -39,6 +41,8 @@ type program struct {
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
 	retention order.Milliseconds
+	// tokenFingerprint is that of a token which is created at timeBounds.latest, or 0 if the origin has not computed it.
+	tokenFingerprint uint64
 	// legacyTokenDelay is added to the token's creation time. Only payloads of release 358d835 set it.
 	legacyTokenDelay order.Milliseconds
 	// watches alternates keys and the markers that their records must still have.
@@ -68,6 +72,8 @@ type program struct {
 	located                   []locatedKey
 	compactTokenRow, tokenRow rowkey.Lookup
 	storageKeys               []byte
+	// tokenBoundRow is nil unless the program has a token, and is that of a Lookahead.
+	tokenBoundRow *rowkey.Lookup
 }
 
 // encodedInstructions holds the results of addInstruction.
@@ -100,6 +106,13 @@ func (p *program) addInstruction(i *registry.Instruction) {
 
 // serializeKeys serializes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
 func (p *program) serializeKeys(c *codec.Coder) {
+	if p.serializeHeader(c); p.hasTable {
+		p.table.serializeKeys(c)
+	}
+}
+
+// serializeHeader serializes the part of a payload that does not identify its write.
+func (p *program) serializeHeader(c *codec.Coder) {
 	version := uint8(payloadVersion)
 	if p.hasTable && p.table.hasSeveralSlots {
 		version = multiSlotPayloadVersion
@@ -129,9 +142,6 @@ func (p *program) serializeKeys(c *codec.Coder) {
 	if c.IsDecoding() {
 		p.instructionBytes = c.GetBytes()
 	}
-	if p.hasTable {
-		p.table.serializeKeys(c)
-	}
 }
 
 func (p *program) serializeInstructions(c *codec.Coder) {
@@ -151,6 +161,11 @@ func hasKeyTable(payload []byte) bool {
 	return codec.HasVersion(payload, tablePayloadVersion) || codec.HasVersion(payload, multiSlotPayloadVersion)
 }
 
+// detectKeyTable prepares p for decoding a compiled payload.
+func (p *program) detectKeyTable(payload []byte) {
+	p.hasTable, p.table.hasSeveralSlots = hasKeyTable(payload), codec.HasVersion(payload, multiSlotPayloadVersion)
+}
+
 // decodePayload fills p, whose byte slices then alias payload or p's buffers.
 func (p *program) decodePayload(payload []byte) error { return p.decodeParts(payload, true) }
 
@@ -159,13 +174,14 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	decoder := codec.NewDecoder(payload)
 	if p.isTimeBounded = hasTimeBounds(payload); p.isTimeBounded {
 		serializeTimeBounds(decoder, &p.timeBounds)
+		serializeTokenFingerprint(decoder, &p.tokenFingerprint)
 	}
 	var header *pieceHeader
 	if codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {
 		header = new(pieceHeader)
 		serializePieceHeader(decoder, header)
 	}
-	p.hasTable, p.table.hasSeveralSlots = hasKeyTable(decoder.GetBytes()), codec.HasVersion(decoder.GetBytes(), multiSlotPayloadVersion)
+	p.detectKeyTable(decoder.GetBytes())
 	if p.serializeKeys(decoder); needsInstructions || !p.hasTable {
 		p.serializeInstructions(decoder)
 	} else {

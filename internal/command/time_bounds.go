@@ -98,12 +98,13 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 // AddTimeBounds returns a copy of a compiled payload that every replica executes as of now, whatever its position.
 // ok is false if the payload needs now.Latest and that is unknown.
 func AddTimeBounds(now order.Interval, payload []byte) (timeBounded []byte, ok bool) {
-	const maxTimeBoundsBytes = 32
+	const maxTimeBoundsBytes = 40
 	if now.Latest == 0 && NeedsLatest(payload) {
 		return nil, false
 	}
 	timeBounds, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxTimeBoundsBytes+len(payload)))
 	serializeTimeBounds(encoder, &timeBounds)
+	serializeTokenFingerprint(encoder, new(precomputeTokenFingerprint(payload, timeBounds.latest)))
 	return append(encoder.GetBytes(), payload...), true
 }
 
@@ -142,7 +143,7 @@ func NeedsLatest(payload []byte) bool {
 	if decoded, isPiece := decodePiece(payload); isPiece { // Every participant may use this piece's interval.
 		payload = decoded.transaction
 	}
-	if (hasKeyTable(payload) || codec.HasVersion(payload, payloadVersion)) && payload[0]&payloadHasToken != 0 {
+	if hasTokenFlag(payload) {
 		return true
 	}
 	x, err := acquireExecutor(nil, order.Interval{}, payload)

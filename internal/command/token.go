@@ -2,8 +2,6 @@ package command
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -21,21 +19,6 @@ var (
 	errAborted       = errors.New("ABORTED RESOLVE has settled this token as aborted; the write did not run")
 	errTokenMismatch = errors.New("ERR this token was already used for a different command")
 )
-
-// computeTokenFingerprint includes the creation time in a digest, so that no pair of commands collides for every token.
-func (p *program) computeTokenFingerprint(r *rowformat.TokenRecord) uint64 {
-	if !r.HasDigest {
-		return p.computeFingerprint()
-	}
-	digest := sha256.Sum256(p.getIdentifyingBytes())
-	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.CreatedAt-r.TimeShift))
-	digest = sha256.Sum256(append(input, codec.SelectFlag[uint8](p.isTransaction, 1)))
-	return binary.BigEndian.Uint64(digest[:])
-}
-
-func (p *program) matchesToken(r *rowformat.TokenRecord) bool {
-	return r.Fingerprint == p.computeTokenFingerprint(r) || !r.HasDigest && r.Fingerprint == p.computeLegacyFingerprint()
-}
 
 // decodeRow runs code on the row at storageKey, if there is one.
 func (x *executor) decodeRow(storageKey []byte, code func(*codec.Coder)) (isStored bool) {

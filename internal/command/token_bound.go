@@ -1,6 +1,8 @@
 package command
 
 import (
+	"cmp"
+
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
@@ -29,7 +31,13 @@ func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) 
 }
 
 func (x *executor) getBoundRecord() (record rowformat.BoundRecord) {
-	x.decodeRow(tokenBoundKey, func(c *codec.Coder) { rowformat.SerializeBoundRecord(c, &record) })
+	if x.program.tokenBoundRow == nil {
+		x.decodeRow(tokenBoundKey, func(c *codec.Coder) { rowformat.SerializeBoundRecord(c, &record) })
+	} else if encoded, _, isStored := x.getRow(x.program.tokenBoundRow); isStored {
+		decoder := codec.NewDecoder(encoded)
+		rowformat.SerializeBoundRecord(decoder, &record)
+		x.failure = cmp.Or(x.failure, decoder.Finish())
+	}
 	return record
 }
 

@@ -9,24 +9,26 @@ import "unsafe"
 
 const (
 	lineSize = 64
-	// maxPrefetchedSize bounds one call. The processor follows a longer sequential read by itself.
-	maxPrefetchedSize = 4 * lineSize
+	// maxObjectSize bounds one call of Prefetch.
+	maxObjectSize = 8 * lineSize
+	// maxSliceSize bounds one call of PrefetchSlice. The processor follows a longer sequential read by itself.
+	maxSliceSize = 4 * lineSize
 )
 
 // Prefetch loads the object that pointer names, unless it is nil.
 func Prefetch[T any](pointer *T) {
 	if pointer != nil {
-		prefetchRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+		prefetchRange(uintptr(unsafe.Pointer(pointer)), min(unsafe.Sizeof(*pointer), maxObjectSize))
 	}
 }
 
 // PrefetchSlice loads the first elements of a slice.
 func PrefetchSlice[T any](elements []T) {
 	if len(elements) > 0 {
-		prefetchRange(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+		prefetchRange(uintptr(unsafe.Pointer(&elements[0])), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxSliceSize))
 	}
 }
 
 func prefetchRange(start, size uintptr) {
-	prefetchLines(start&^(lineSize-1), start+min(size, maxPrefetchedSize))
+	prefetchLines(start&^(lineSize-1), start+size)
 }

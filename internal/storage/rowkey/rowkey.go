@@ -20,3 +20,8 @@ type Lookup struct {
 
 // NewLookup returns a Lookup that is not resolved, and aliases storageKey.
 func NewLookup(storageKey []byte) Lookup { return Lookup{Key: storageKey, Hash: HashKey(storageKey)} }
+
+// SetKey is NewLookup in place, which saves a copy that would stall the processor.
+func (l *Lookup) SetKey(storageKey []byte) {
+	l.Key, l.Hash, l.Value, l.Exists, l.IsResolved = storageKey, HashKey(storageKey), nil, false, false
+}
