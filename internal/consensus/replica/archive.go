@@ -33,7 +33,7 @@ const (
 type archiveChunk struct {
 	last          sequence
 	headers       []archivedHeader
-	bodies        []byte // a received frame, or a copy of the bodies
+	bodies        []byte // a frame, or a copy of the bodies
 	overheadBytes int
 }
 

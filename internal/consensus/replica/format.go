@@ -156,12 +156,16 @@ func (f format) serializeProposalRun(c *codec.Coder, run *proposalRun) {
 	if length := codec.Length(c, len(run.proposals)); c.IsDecoding() {
 		run.proposals = make([]*proposal, length)
 	}
-	for index, p := range run.proposals {
+	for index := 0; index < len(run.proposals); index++ {
+		p := run.proposals[index]
 		if c.IsDecoding() {
 			p = f.proposals.allocateProposal(run.first.stream)
 			run.proposals[index] = p
 		}
-		codec.Signed(c, &p.timestamp, previous)
+		if codec.Signed(c, &p.timestamp, previous); !c.IsDecoding() {
+			index += copyFromFrame(c, run.proposals[index:])
+			p = run.proposals[index]
+		}
 		previous = p.timestamp
 		f.serializeProposalBody(c, p)
 	}

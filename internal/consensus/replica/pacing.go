@@ -113,7 +113,7 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 		if s.origin != r.site || next.closed[s.id] == order.MaxTimestamp {
 			continue
 		}
-		isForwarded, isStreamPaused := s.id.getSite() != r.site, isPaused
+		isForwarded, isStreamPaused, heldCount := s.id.getSite() != r.site, isPaused, len(s.proposals)
 		for ; len(s.backlog) > 0 && (!isForwarded || budget > 0); s.backlog = s.backlog[1:] {
 			if isForwarded {
 				if isSpread, isSlow := r.spreadPayload(s.backlog[0].payload, r.site); !isSpread {
@@ -129,6 +129,7 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 				r.firstIssuedStream = s.id + 1
 			}
 		}
+		r.flush.output.Record = r.format.encodeFrame(s.proposals[heldCount:], r.flush.output.Record) // The record is encoded later.
 		s.deferral.recordFlush(r.now.Monotonic, len(s.backlog) > 0, isStreamPaused)
 		s.deferral.isShared = budget <= 0
 		r.cadence.isUrgent = r.cadence.isUrgent || len(s.backlog) > 0

@@ -101,8 +101,8 @@ type proposal struct {
 	offset         LogOffset   // no later than the record that stores the proposal
 	prefetchTicket PrefetchTicket
 
-	// frame is nil unless the archive will keep the received message, which has the body at bodyStart. The last
-	// proposal of a frame accounts for its otherFrameBytes.
+	// frame is nil unless the archive will keep the received message or the result of encodeFrame, which has the body at bodyStart.
+	// The last proposal of a frame accounts for its otherFrameBytes.
 	frame                      []byte
 	bodyStart, otherFrameBytes uint32
 	block                      *proposalBlock // nil unless it is from a proposalPool
