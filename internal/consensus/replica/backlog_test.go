@@ -9,6 +9,7 @@ import (
 
 func (m *logMachine) GetJournalBytes() int                          { return 0 }
 func (m *logMachine) WaitForStore() bool                            { return true }
+func (m *logMachine) SetCompletePosition(order.Position)            {}
 func (m *logMachine) LoadLongRows([]order.KeyHash, []byte, int) int { return 0 }
 
 // longRowMachine writes 1 MiB for each proposal, and loads one row in each call.
