@@ -287,7 +287,7 @@ var protocolMutations = []mutation{
 	{"rule 9: checked keys are not declared", "command/instruction.go",
 		"p.hasTable && hasKeys", "p.hasTable && hasKeys && i.Opcode != registry.OpcodeCheck",
 		"command.TestChecks"},
-	{"a retry does not match a token of release 358d835", "command/token.go",
+	{"a retry does not match a token of release 358d835", "command/token_fingerprint.go",
 		" || !r.HasDigest && r.Fingerprint == p.computeLegacyFingerprint()", "",
 		"command.TestRetryMatchesTheTokenOfALegacyPayload"},
 	{"rule 9: an undeclared counter is refunded", "command/refund.go",
