@@ -22,6 +22,7 @@ var mutations = slices.Concat(
 	importMutations,
 	journalMutations,
 	membershipMutations,
+	multiSlotMutations,
 	payloadMutations,
 	progressMutations,
 	pubSubMutations,

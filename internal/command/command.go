@@ -122,8 +122,6 @@ type Options struct {
 	TokenRetention time.Duration
 	// Scripts has the sources for EVALSHA. It may be nil.
 	Scripts *ScriptCache
-	// AllowsSeveralSlots lets an Operation have IsMultiSlot.
-	AllowsSeveralSlots bool
 }
 
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.

@@ -116,9 +116,6 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	slot, keys := slotmap.GetSlot(parsed.Words[0]), hashDistinctKeys(parsed.Words)
 	isSingleSlot := areInSlot(parsed.Words[1:], slot)
 	isMultiSlot := !isSingleSlot && !hasTrait(&parsed, registry.TraitSpansSlots)
-	if isMultiSlot && !options.AllowsSeveralSlots {
-		return Operation{}, registry.ErrCrossSlot
-	}
 	var costClass CostClass
 	if parsed.Invocation != nil { // The size of its reply limits any other read.
 		costClass = computeCostClass(&parsed)
@@ -171,11 +168,11 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {
 		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 	}
-	return compiled.buildMultiKeyWrite(slot, options)
+	return compiled.buildMultiKeyWrite(slot)
 }
 
 // buildMultiKeyWrite checks that the program's keys are within MaxWriteKeys. slot is that of its token or first key.
-func (p *program) buildMultiKeyWrite(slot uint16, options Options) (Operation, error) {
+func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 	keys := p.hashClientKeys()
 	if len(keys) > MaxWriteKeys {
 		return Operation{}, errWriteKeyCount
@@ -188,9 +185,6 @@ func (p *program) buildMultiKeyWrite(slot uint16, options Options) (Operation, e
 			p.table.hasSeveralSlots = true
 			break
 		}
-	}
-	if p.table.hasSeveralSlots && !options.AllowsSeveralSlots {
-		return Operation{}, registry.ErrCrossSlot
 	}
 	operation := p.buildOperation(KindWrite, slot, keys)
 	operation.IsMultiSlot = p.table.hasSeveralSlots

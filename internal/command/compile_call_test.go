@@ -80,7 +80,6 @@ var invalidCalls = map[string]string{
 	"FCALL onetrip_exec 1 a 1 PING 4 RESOLVE 1 id 1": "ERR RESOLVE must be the only command (command 1",
 	"FCALL onetrip_exec 1 a 4 RESOLVE 1 id old":      "ERR age_seconds is not",
 	"FCALL onetrip_exec 1 a 3 TOKEN 1 x 3 TOKEN 1 y": "ERR a transaction takes only one TOKEN",
-	"FCALL onetrip_exec 2 a b 2 INCR 1 2 INCR 2":     "CROSSSLOT",
 	"FCALL onetrip_exec 2 a b 4 ONEXPIRE 1 2 1":      "CROSSSLOT",
 	"FCALL_RO onetrip_exec 1 a 2 GET 1 2 INCR 1":     "ERR FCALL_RO cannot run the write command 'incr'",
 	"FCALL_RO onetrip_exec 1 a 3 TOKEN 1 id 2 GET 1": "ERR FCALL_RO cannot run the write command 'token'",

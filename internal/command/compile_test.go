@@ -76,8 +76,8 @@ func TestLimits(t *testing.T) {
 
 func TestRefusedCommands(t *testing.T) {
 	newDatabase(t).runScript(`
-		MSET a 1 b 2 => -CROSSSLOT Keys in request don't hash to the same slot
-		ONCE t DEL a b => -CROSSSLOT Keys in request don't hash to the same slot
+		MSET a 1 b 2 => +OK
+		ONCE t DEL a b => :2
 		MGET a b => *2 nil nil
 		INCREX a BYFLOAT 1.5 => -ERR Onetrip does not support the BYFLOAT option
 		SET a 1 IFDEQ 0 => -ERR Onetrip does not support the IFDEQ option`)

@@ -127,10 +127,10 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		if t.tokenError != nil {
 			return Operation{}, t.tokenError
 		}
-		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey), t.options)
+		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}
 	for firstKey := range compiled.iterateKeys() {
-		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey), t.options)
+		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
 	}
 	if slices.ContainsFunc(t.specs, isScriptCommand) {
 		return compiled.buildKeylessOperation(KindWrite), nil

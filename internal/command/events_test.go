@@ -151,16 +151,13 @@ var differingCommands = regexp.MustCompile(`(?i)^\[(bitfield .* fail |msetex .*x
 
 func (c protocolComparison) compareEvents(subscriber *redisClient, flags string, arguments [][]byte) {
 	c.database.now = order.Timestamp(time.Now().UnixNano())
-	var reply string
 	var actual []string
-	for _, event := range c.database.collectEvents(func() { reply = c.database.runCommand(arguments) }) {
+	for _, event := range c.database.collectEvents(func() { c.database.runCommand(arguments) }) {
 		if strings.IndexByte(flags, byte(event.Class)) >= 0 {
 			actual = append(actual, fmt.Sprintf("%s %s", event.Subject, event.Payload))
 		}
 	}
-	if !strings.HasPrefix(reply, "-CROSSSLOT") {
-		c.runWithoutBlocking(arguments)
-	}
+	c.runWithoutBlocking(arguments)
 	isDifferent := differingCommands.MatchString(fmt.Sprintf("%s", arguments))
 	if expected := subscriber.readNotifications(); !isDifferent && !slices.Equal(sortByKey(actual), sortByKey(expected)) {
 		c.database.t.Fatalf("%.300s: events %q, expected %q", fmt.Sprintf("%.20q", arguments), actual, expected)

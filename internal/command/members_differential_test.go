@@ -65,9 +65,7 @@ func (c protocolComparison) compareCommand(arguments [][]byte) {
 	if len(arguments) == 2 && registry.FindKeyword(arguments[0], randomCommands) >= 0 {
 		return
 	}
-	if reply := c.database.runCommand(arguments); !strings.HasPrefix(reply, "-CROSSSLOT") { // A changed argument count can make an option a key.
-		c.requireEqual(arguments, reply, c.runWithoutBlocking(arguments))
-	}
+	c.requireEqual(arguments, c.database.runCommand(arguments), c.runWithoutBlocking(arguments))
 }
 
 // runWithoutBlocking runs a command in Redis, and a blocking one inside MULTI.

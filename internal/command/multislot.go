@@ -43,7 +43,8 @@ type SlotKeys struct {
 	Keys []order.KeyHash
 }
 
-// GroupKeysBySlot returns the Keys of a client's operation in ascending order of slots. A token is a key of its slot.
+// GroupKeysBySlot returns the Keys of a client's operation in ascending order of slots. A token is a key of its slot,
+// and a channel one of the slot that publishes its messages.
 func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
@@ -57,6 +58,11 @@ func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 	}
 	for counter := range x.program.iterateUnlistedCounters() {
 		addKey(slotmap.GetSlot(counter), counter)
+	}
+	for index := range x.program.instructions {
+		if i := &x.program.instructions[index]; hasTrait(i, registry.TraitPublishes) {
+			addKey(x.program.getFirstSlot(), getChannel(i))
+		}
 	}
 	x.program.visitTokenRows(func(storageKey []byte) { addKey(rowformat.DecodeSlot(storageKey), storageKey) })
 	for _, slot := range slices.Sorted(maps.Keys(keys)) {

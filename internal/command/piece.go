@@ -55,14 +55,14 @@ func encodePiece(header pieceHeader, payload []byte) []byte {
 // piece is a payload whose transaction is not decoded yet.
 type piece struct {
 	pieceHeader
-	timeBounds  interval
-	transaction []byte
+	encodedTimeBounds, transaction []byte
 }
 
 func decodePiece(payload []byte) (decoded piece, isPiece bool) {
 	decoder := codec.NewDecoder(payload)
 	if hasTimeBounds(payload) {
-		serializeTimeBounds(decoder, &decoded.timeBounds)
+		serializeTimeBounds(decoder, new(interval))
+		decoded.encodedTimeBounds = payload[:decoder.GetOffset()]
 	}
 	if !codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {
 		return decoded, false

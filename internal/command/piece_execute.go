@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // Every participant runs the whole program in rounds. Each run reads the first rounds of all inputs, so it is the same at
@@ -18,14 +19,15 @@ var errPieceAsProposal = errors.New("the payload is a piece of a transaction, wh
 // It changes state only if it finishes. Until then, the rows of the declared keys must not change between calls.
 func ExecutePiece(state State, position order.Position, declared []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) (order.PieceResult, error) {
 	decoded, isPiece := decodePiece(payload)
-	if !isPiece || !hasCurrentRules(payload) || int(decoded.index) >= len(inputs) {
+	if !isPiece || !hasClusterVersion(payload) || int(decoded.index) >= len(inputs) {
 		return order.PieceResult{}, fmt.Errorf("the payload is not a piece with time bounds and an index below %d", len(inputs))
 	}
 	rounds, err := decodeInputs(inputs)
 	if err != nil {
 		return order.PieceResult{}, err
 	}
-	run := pieceRun{piece: decoded, position: position, version: payload[0] >> 4}
+	run := pieceRun{piece: decoded, position: position}
+	run.addTimeBounds(decoded.encodedTimeBounds)
 	run.state = pieceState{State: state, header: &run.pieceHeader, declared: sortDistinct(slices.Clone(declared)), rows: map[string]inputRow{}}
 	result, err := run.runRounds(inputs[decoded.index], rounds)
 	if !needsReply {
@@ -37,9 +39,10 @@ func ExecutePiece(state State, position order.Position, declared []order.KeyHash
 // pieceRun is the state of one call of ExecutePiece.
 type pieceRun struct {
 	piece
-	position order.Position
-	version  uint8
-	state    pieceState
+	position   order.Position
+	version    uint8
+	timeBounds interval
+	state      pieceState
 	// flags is the union of those of the rounds that state has.
 	flags uint8
 }
@@ -82,7 +85,10 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 // addRounds adds the rounds in [start, end) of each participant to the state.
 func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
 	if start == 0 && end > 0 {
-		r.timeBounds = selectTimeBounds(rounds)
+		r.version = 0
+		for _, input := range rounds {
+			r.addTimeBounds(input[0].encodedTimeBounds)
+		}
 	}
 	for _, input := range rounds {
 		for index := start; index < end; index++ {
@@ -97,14 +103,18 @@ func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
 	}
 }
 
-// selectTimeBounds returns the first closed interval of a participant, or else the first interval. Each was read between the
-// transaction's request and its reply, and was confirmed like that of any committed proposal.
-func selectTimeBounds(rounds [][]inputRound) interval {
-	index := slices.IndexFunc(rounds, func(input []inputRound) bool {
-		return input[0].timeBounds.latest != 0 && input[0].timeBounds.uptime.Process == 0
-	})
-	return rounds[max(index, 0)][0].timeBounds
+// addTimeBounds keeps the highest payload version, and the first closed interval or else the first interval. Each was read between
+// the transaction's request and its reply, and was confirmed like that of any committed proposal.
+func (r *pieceRun) addTimeBounds(encoded []byte) {
+	var added interval
+	serializeTimeBounds(codec.NewDecoder(encoded), &added)
+	if r.version == 0 || added.isClosed() && !r.timeBounds.isClosed() {
+		r.timeBounds = added
+	}
+	r.version = max(r.version, encoded[0]>>4)
 }
+
+func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }
 
 func (r *pieceRun) runProgram(isFirstRound bool) (reply []byte, err error) {
 	s := &r.state
@@ -124,6 +134,7 @@ func (r *pieceRun) runProgram(isFirstRound bool) (reply []byte, err error) {
 	}
 	switch {
 	case isFirstRound:
+		s.nextRound = inputRound{flags: roundIsFirst, encodedTimeBounds: r.encodedTimeBounds}
 		x.readFirstRound(&s.nextRound)
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
@@ -159,7 +170,6 @@ func (p *program) validateAsTransaction(payload []byte) error {
 // which reads the pages and long values of each command whose keys are all here.
 func (x *executor) readFirstRound(round *inputRound) {
 	s := x.piece
-	round.flags, round.timeBounds = roundIsFirst, x.now
 	if x.program.tokenKey != nil && s.ownsRow(x.program.tokenKey) {
 		token, isStored := x.findStoredToken()
 		if s.failure = x.failure; isStored {

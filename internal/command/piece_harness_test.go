@@ -17,7 +17,7 @@ import (
 // newPartitionedDatabase divides the slots evenly. With three partitions, the hash tags b, c and a are in partitions 0, 1 and 2.
 func newPartitionedDatabase(t testing.TB, partitionCount int) *database {
 	d := newDatabase(t)
-	d.partitionCount, d.options.AllowsSeveralSlots = partitionCount, true
+	d.partitionCount = partitionCount
 	return d
 }
 
@@ -95,7 +95,10 @@ func (d *database) exchangeInputs(pieces []command.Operation) []order.PieceResul
 			}
 			state := &participantState{guardedState: guardedState{State: d.state, t: d.t, declared: pieces[index].Keys}, claims: pieces[index].Claims}
 			position := order.Position{Epoch: order.Epoch(len(d.history) + 1 + index), Timestamp: d.now.Add(24 * time.Hour)}
+			d.feed.StartExecution(position)
+			state.events = d.feed.GetBuffer()
 			result, err := command.ExecutePiece(state, position, pieces[index].Keys, pieces[index].Payload, received, true)
+			d.feed.FinishExecution(position)
 			testutil.RequireNoError(d.t, err)
 			if !bytes.HasPrefix(result.Input, inputs[index]) || len(result.Input) > command.MaxInputBytes || !result.HasEffect && state.writeCount > 0 {
 				d.t.Fatalf("participant %d has replaced its input, exceeded its limit, or written %d rows without an effect", index, state.writeCount)

@@ -36,10 +36,10 @@ const (
 // inputRound has the rows of one partition that a run of the program has read, and that no earlier round has.
 type inputRound struct {
 	flags uint8
-	// timeBounds is valid with roundIsFirst, and token with roundHasToken.
-	timeBounds interval
-	token      rowformat.TokenRecord
-	rows       []inputRow
+	// encodedTimeBounds, from the payload, is valid with roundIsFirst, and token with roundHasToken.
+	encodedTimeBounds []byte
+	token             rowformat.TokenRecord
+	rows              []inputRow
 }
 
 // inputRow is a record or a page. value is empty if the row does not exist.
@@ -51,7 +51,7 @@ type inputRow struct {
 
 func serializeInputRound(c *codec.Coder, r *inputRound) {
 	if r.flags = codec.VersionAndFlags(c, "input", inputRoundVersion, r.flags); r.flags&roundIsFirst != 0 {
-		serializeTimeBounds(c, &r.timeBounds)
+		codec.Bytes(c, &r.encodedTimeBounds)
 	}
 	if r.flags&roundHasToken != 0 {
 		rowformat.SerializeTokenRecord(c, &r.token)
@@ -84,6 +84,9 @@ func decodeInputs(inputs [][]byte) ([][]inputRound, error) {
 			var round inputRound
 			decoder := codec.NewDecoder(rest)
 			serializeInputRound(decoder, &round)
+			if len(rounds[index]) == 0 && !hasClusterVersion(round.encodedTimeBounds) {
+				decoder.Fail("the first round has no time bounds of a known version")
+			}
 			codec.RawBytes(decoder, &rest, len(decoder.GetBytes()))
 			if err := decoder.Finish(); err != nil {
 				return nil, fmt.Errorf("input of participant %d: %w", index, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -107,6 +108,32 @@ func TestRepliesOverSeveralSlotsMatchRedis(t *testing.T) {
 	})
 }
 
+func TestStreamRepliesOverSeveralSlotsMatchRedis(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	both, random := protocolComparison{startRedis(t), newPartitionedDatabase(t, 3), resp.RESP2}, newGenerator(1, 3)
+	random.hasSeveralSlots = true
+	for range 1500 {
+		arguments := random.generateCommand(append([]string{"RENAME key key"}, streamTemplates...))
+		both.compareStreamCommand(arguments, nil)
+		both.compareStreamCommand(commandtest.SplitArguments("XINFO STREAM "+random.pickKey()+" FULL COUNT 0"), arguments)
+	}
+	both.database.verifyPages()
+}
+
+func TestEachEventOfATransactionIsPublishedOnce(t *testing.T) {
+	d := newPartitionedDatabase(t, 3)
+	var actual []string
+	for _, event := range d.collectEvents(func() { d.runScript("MULTI SET a 1; PUBLISH news sold; EVAL redis.call('INCR','{b}count') 1 b") }) {
+		if event.Class != feed.ClassNew {
+			actual = append(actual, fmt.Sprintf("%s %s", event.Subject, event.Payload))
+		}
+	}
+	if slices.Sort(actual); !slices.Equal(actual, []string{"a set", "news sold", "{b}count incrby"}) {
+		t.Errorf("events %q, expected one for each command", actual)
+	}
+}
+
 // compareTransaction omits the commands that cannot be queued, or whose reply has no defined order.
 func (c protocolComparison) compareTransaction(commands [][][]byte) {
 	commands = slices.DeleteFunc(commands, func(arguments [][]byte) bool {
@@ -119,13 +146,16 @@ func (c protocolComparison) compareTransaction(commands [][][]byte) {
 	c.requireEqual(append(commandtest.SplitArguments("MULTI"), slices.Concat(commands...)...), c.database.runTransaction(commands), c.redis.runLine("EXEC"))
 }
 
-// newLargeCollectionDatabase has the list a and the sorted set b with 50,000 members each, and the string c of 1 MiB.
+// newLargeCollectionDatabase has the list a and the sorted set b with 50,000 members each, a long stream, and the string c of 1 MiB.
 func newLargeCollectionDatabase(t testing.TB) *database {
 	d := newPartitionedDatabase(t, 3)
 	push, add := commandtest.SplitArguments("RPUSH a"), commandtest.SplitArguments("ZADD b")
 	for number := range 50_000 {
 		member := fmt.Append(nil, "member-", number)
 		push, add = append(push, member), append(add, fmt.Append(nil, number), member)
+	}
+	for range 20 {
+		d.runScript("MULTI " + strings.Repeat("XADD {b}log * seat 12;", 1000))
 	}
 	d.runCommand(push)
 	d.runCommand(add)
@@ -145,6 +175,7 @@ func TestInputsHaveOnlyTheRowsThatAreRead(t *testing.T) {
 		{"MULTI GETRANGE c -2 -1; INCR {a}count => *2 xy :3", 1, 1<<20 + 128},
 		{"LMOVE a {b}started LEFT RIGHT => member-0", 1, 16 << 10},
 		{"EVAL return(redis.call('ZREM',KEYS[2],redis.call('LPOP',KEYS[1]))) 2 a b => :1", 3, 32 << 10},
+		{"MULTI XADD {b}log 3000000000000-1 seat 13; INCR {a}count => *2 3000000000000-1 :4", 1, 16 << 10},
 		{"RENAME a {c}list => +OK", 1, 1 << 20},
 		{"RENAME {c}list a => +OK", 1, 1 << 20},
 		{"MULTI LINDEX a 30000; DEL b c => *2 member-30002 :2", 1, 16 << 10},

@@ -65,10 +65,10 @@ func TestRename(t *testing.T) {
 			SET {e}a second
 			ONCE t RENAME {e}a {e}b => +OK
 			MGET {e}a {e}b => *2 second first`,
-		"the keys share a slot": `
+		"the keys may be in different slots": `
 			SET a 1
-			RENAME a b => -CROSSSLOT Keys in request don't hash to the same slot
-			MULTI RENAMENX a b => -CROSSSLOT Keys in request don't hash to the same slot`,
+			RENAME a b => +OK
+			MULTI RENAMENX b a => *1 :1`,
 		"a transaction copies a bounded number of bytes": "SETRANGE {e}a 1048575 x\nMULTI " + strings.Repeat("RENAME {e}a {e}b; RENAME {e}b {e}a;", 4) +
 			"RENAME {e}a {e}b => " + copyError + "\nSTRLEN {e}a => :1048576",
 	})

@@ -98,9 +98,6 @@ func normalizeStreamReply(name []byte, reply string) string {
 func (c protocolComparison) compareStreamCommand(arguments [][]byte, previous [][]byte) {
 	c.database.now = order.Timestamp(time.Now().UnixNano())
 	reply := string(c.protocol.AppendReply(nil, []byte(c.database.runCommand(arguments))))
-	if strings.HasPrefix(reply, "-CROSSSLOT") { // A changed argument count can make an ID a key.
-		return
-	}
 	actual, expected := normalizeStreamReply(arguments[0], reply), normalizeStreamReply(arguments[0], c.runWithoutBlocking(arguments))
 	if actual != expected {
 		offset := 0

@@ -140,7 +140,6 @@ var tokenScripts = map[string]string{
 			MULTI TOKEN a t; TOKEN a u => -ERR a transaction takes only one TOKEN
 			MULTI TOKEN a t PX 5 => -ERR syntax error
 			MULTI TOKEN a t EX 0 => -ERR invalid expire time in 'token' command
-			MULTI TOKEN a t; INCR b => -CROSSSLOT Keys in request don't hash to the same slot
 			MULTI ONCE t INCR a => -ERR ONCE is not allowed inside MULTI; queue TOKEN instead
 			MULTI RESOLVE a t 1 => -ERR RESOLVE is not allowed inside MULTI`,
 }

@@ -37,7 +37,6 @@ func TestChecks(t *testing.T) {
 			CHECK a EXISTS => -ERR CHECK without MULTI
 			MULTI CHECK a GE x; SET a 1 => -ERR value is not an integer or out of range
 			MULTI CHECK a EQ; SET a 1 => -ERR syntax error, expected CHECK key EXISTS|ABSENT|EQ value|NE value|GE n|LE n
-			MULTI CHECK a ABSENT; SET b 1 => -CROSSSLOT Keys in request don't hash to the same slot
 			MULTI DBSIZE => -ERR DBSIZE is not allowed inside MULTI
 			DBSIZE => :0`,
 	})
@@ -96,8 +95,8 @@ func TestWatch(t *testing.T) {
 			WATCH a
 			advance 61m
 			MULTI PING => *-1`,
-		"watched keys share the slot": `
+		"a watched key may be in another slot": `
 			WATCH a
-			MULTI SET b 1 => -CROSSSLOT Keys in request don't hash to the same slot`,
+			MULTI SET b 1 => *1 +OK`,
 	})
 }

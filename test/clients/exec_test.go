@@ -54,6 +54,7 @@ func testGoExecHelper(t *testing.T, client redis.Cmdable) {
 		{buildHold("second"), "[] CHECKFAILED 1 " + string(seat)},
 		{[]onetripexec.Command{{"RESOLVE", stock, "first", 5}}, "[[committed [OK OK -1 OK]]] <nil>"},
 		{[]onetripexec.Command{{"MGET", stock, seat}}, "[[-1 " + string(seat) + "]] <nil>"},
+		{[]onetripexec.Command{{"INCR", onetripexec.Key("{a}" + t.Name())}, {"DECR", onetripexec.Key("{b}" + t.Name())}}, "[1 -1] <nil>"},
 	} {
 		if actual := fmt.Sprintln(onetripexec.RunCommands(t.Context(), client, step.commands...)); actual != step.expected+"\n" {
 			t.Fatalf("%v returned %s, expected %s", step.commands, actual, step.expected)

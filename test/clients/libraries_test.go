@@ -46,6 +46,13 @@ func TestScriptLibraries(t *testing.T) {
 	t.Run("scs", func(t *testing.T) { testSessionManager(t, newPlainClient(t, &redis.Options{Addr: address}), remote) })
 }
 
+// The transactions of rq cover keys of both partitions.
+func TestRQ(t *testing.T) {
+	skipWithoutPythonModule(t, "rq")
+	t.Parallel()
+	runProgram(t, "", "python3", "python/libraries.py", "rq", startShardedCluster(t).ClientAddress)
+}
+
 func testSessionManager(t *testing.T, clients ...*redis.Client) {
 	var token string
 	for visitCount := range 3 {

@@ -44,7 +44,7 @@ func moveKey(key string, owner placement.PartitionID) slotmap.Table {
 
 func (s *slotScript) submitLines(lines ...string) {
 	for _, line := range lines {
-		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{AllowsSeveralSlots: true})
+		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
 		testutil.RequireNoError(s.t, err)
 		s.submitOperation(Session{Number: 1}, operation, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
 	}

@@ -208,8 +208,8 @@ func (c *core) observeHeader(l *link, received *header) {
 	if len(received.served) > 0 {
 		l.served = append(l.served[:0], received.served...)
 	}
-	if c.recordKeyCounts(received.keyCounts); received.hasPieces {
-		c.recordPieces()
+	if c.recordKeyCounts(received.keyCounts); received.hasTransactions {
+		c.recordTransactions()
 	}
 }
 

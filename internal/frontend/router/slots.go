@@ -19,8 +19,8 @@ type slotRouting struct {
 	owners    []slotmap.Run
 	holds     map[Session]*hold
 	taskCount uint64
-	// hasPieces is set once any node is known to have started or executed a transaction across partitions.
-	hasPieces bool
+	// hasTransactions is set once any node is known to have started or executed a transaction on several slots.
+	hasTransactions bool
 	// spanningReads has the latest unfinished read of each session and key.
 	spanningReads map[Session]map[order.KeyHash]*spanningRead
 	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.

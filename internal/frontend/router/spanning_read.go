@@ -29,10 +29,10 @@ type spanningRead struct {
 	hasFailed, isFinished bool
 }
 
-// recordPieces tells all peers that the cluster has transactions across partitions.
-func (c *core) recordPieces() {
-	if !c.hasPieces {
-		c.hasPieces = true
+// recordTransactions tells all peers that the cluster has transactions on several slots.
+func (c *core) recordTransactions() {
+	if !c.hasTransactions {
+		c.hasTransactions = true
 		for _, l := range c.links {
 			c.scheduleHeartbeat(l)
 		}
@@ -40,12 +40,12 @@ func (c *core) recordPieces() {
 }
 
 func (c *core) startSpanningRead(read *spanningRead) {
-	for index := 0; index < len(c.ownSiteRoutes) && !c.hasPieces; index++ {
+	for index := 0; index < len(c.ownSiteRoutes) && !c.hasTransactions; index++ {
 		if local := c.ownSiteRoutes[index].local; local != nil && local.HasPieces() {
-			c.recordPieces()
+			c.recordTransactions()
 		}
 	}
-	if c.hasPieces && (!c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation)) {
+	if c.hasTransactions && (!c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation)) {
 		c.holdTask(read.session, &read.task)
 		return
 	}
@@ -57,7 +57,7 @@ func (c *core) startSpanningRead(read *spanningRead) {
 	for _, key := range read.operation.Keys {
 		reads[key] = read
 	}
-	if c.hasPieces {
+	if c.hasTransactions {
 		c.startWatches(read)
 	} else {
 		c.startReadParts(read, command.UnwatchedPart)
@@ -98,7 +98,7 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
 	hasChanged := bytes.Equal(reply.Data, ReplyChanged.Data)
 	if read.hasFailed = true; hasChanged {
-		c.recordPieces()
+		c.recordTransactions()
 	}
 	if hasChanged && !read.isOvertaken {
 		c.deferredSteps = append(c.deferredSteps, func() { c.convertToTransaction(read) })
@@ -135,7 +135,7 @@ func (c *core) removeSpanningRead(read *spanningRead) bool {
 // So in a cluster with transactions, each of those becomes one now.
 func (c *core) orderEarlierReads(session Session, t *task) {
 	orderRead := func(read *spanningRead) {
-		if read != nil && read.index < t.index && c.hasPieces && !read.isOvertaken {
+		if read != nil && read.index < t.index && c.hasTransactions && !read.isOvertaken {
 			c.convertToTransaction(read)
 		} else if read != nil && read.index < t.index {
 			read.isOvertaken = true

@@ -34,6 +34,7 @@ func (c *core) routeMultiSlotTask(session Session, t *task) {
 		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
 		return
 	}
+	c.recordTransactions()
 	t.operation.Claims = make(slotmap.Table, 0, len(groups))
 	for _, group := range groups {
 		run := c.owners[group.Slot]
@@ -65,7 +66,6 @@ func (c *core) areOwnersKnown(parts []command.Operation) bool {
 }
 
 func (c *core) startTransaction(t *transaction, parts []command.Operation) {
-	c.recordPieces()
 	command.ConvertToPieces(parts, &t.operation, rand.Uint64())
 	receiveReply := func(reply Reply) { c.receivePieceReply(t, reply) }
 	for _, part := range parts {

@@ -111,7 +111,7 @@ func TestTransactionBehindUnknownWriteIsRefused(t *testing.T) {
 
 func TestReadOfSeveralPartitionsStartsAfterAllWatches(t *testing.T) {
 	s := newSlotScript(t)
-	s.recordPieces()
+	s.recordTransactions()
 	s.submitLines("MGET a b")
 	s.expectSent("0:b?", "1:a?")
 	s.sent[0].done(replyOK)

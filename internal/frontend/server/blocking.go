@@ -135,11 +135,12 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 	if wait.Timeout > 0 {
 		b.deadline = startTime.Add(wait.Timeout)
 	}
+	var slots []uint16
 	var keys []order.KeyHash
 	for _, probe := range wait.Probes {
-		keys = append(keys, probe.Keys[0])
+		slots, keys = append(slots, probe.Slot), append(keys, probe.Keys[0])
 	}
-	b.waiter = c.server.options.Waiters.AddWaiter(wait.Probes[0].Slot, keys, wait.QueueName, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
+	b.waiter = c.server.options.Waiters.AddWaiter(slots, keys, wait.QueueName, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
 	return b
 }
 

@@ -33,7 +33,7 @@ func TestStreamReadsThatReturnWithoutANewEntry(t *testing.T) {
 		"XREADGROUP GROUP g c BLOCK 0 STREAMS s > => NOGROUP ...", "XADD s 1 a 1 => 1-0", "XGROUP CREATE s g $ => OK",
 		"XREADGROUP GROUP g c BLOCK 0 STREAMS s 0 => [[s []]]", "ONCE token XREADGROUP GROUP g c BLOCK 0 STREAMS s > => nil",
 		"XREAD BLOCK 0 STREAMS {s}2 s $ 0 => [[s [[1-0 [a 1]]]]]", "XBACKLOG STREAMS s s $ 0 => [1-0 0 0-0 1]", "XBACKLOG GROUP g STREAMS s > => [1-0 0]",
-		"XREAD BLOCK -1 STREAMS s $ => ERR timeout is negative", "XREAD BLOCK 0 STREAMS a b $ $ => CROSSSLOT ...", "XREAD BLOCK 0 STREAMS s s $ x => ERR Invalid stream ID...",
+		"XREAD BLOCK -1 STREAMS s $ => ERR timeout is negative", "XREAD BLOCK 1 STREAMS a b $ $ => nil", "XREAD BLOCK 0 STREAMS s s $ x => ERR Invalid stream ID...",
 		"SET s text => OK", "XREAD BLOCK 0 STREAMS s $ => WRONGTYPE ...", "COMMAND GETKEYS XREAD COUNT 1 STREAMS a b 0 0 => [a b]")
 }
 

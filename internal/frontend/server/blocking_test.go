@@ -48,7 +48,7 @@ func TestBlockingCommandsThatReturnWithoutAMember(t *testing.T) {
 	startServer(t, newTestOptions()).connectClient().runScript(
 		"BLPOP q 0.001 => nil", "MULTI => OK", "BLPOP q 0 => QUEUED", "EXEC => [nil]", "ONCE token BLPOP q 0 => nil",
 		"EVAL return(redis.call('BZPOPMIN',KEYS[1],0)) 1 q => nil", "FCALL onetrip_exec 1 q 3 BLPOP 1 0 => [nil]",
-		"BLPOP q -1 => ERR timeout is negative", "BLPOP a b 0 => CROSSSLOT ...", "SET q text => OK", "BLPOP q 0 => WRONGTYPE ...")
+		"BLPOP q -1 => ERR timeout is negative", "BLPOP a b 0.001 => nil", "SET q text => OK", "BLPOP q 0 => WRONGTYPE ...")
 }
 
 func TestEachMemberCausesOneProposalOfTheOldestWaiter(t *testing.T) {

@@ -108,7 +108,7 @@ func TestReadsSpanSlots(t *testing.T) {
 	keyList, valueList := strings.Join(keys, " "), "["+strings.Join(values, " ")+"]"
 	client.runScript(
 		"MGET "+keyList+" => "+valueList, "STALEGET "+keyList+" => "+valueList, "EXISTS "+keyList+" => 100",
-		"MGET key1 key1 => [value1 value1]", "DBSIZE => 50", "DEL "+keyList+" => CROSSSLOT ...",
+		"MGET key1 key1 => [value1 value1]", "DBSIZE => 50", "DEL "+keyList+" => 50",
 		"MGET"+strings.Repeat(" a b", command.MaxReadKeys/2)+" => [nil ...]",
 		"MGET c"+strings.Repeat(" a b", command.MaxReadKeys/2)+" => ERR ...16384...",
 		"MGET a b "+strings.Repeat("k", rowformat.MaxKeyBytes+1)+" => ERR ...",

@@ -25,9 +25,9 @@ func TestTransactionState(t *testing.T) {
 			"MULTI => OK", "MULTI => ERR MULTI calls can not be nested", "WATCH a => ERR WATCH inside MULTI is not allowed",
 			"INCR a => QUEUED", "EXEC => [1]",
 		},
-		"invalid command": {"MULTI => OK", "INCR a => QUEUED", "GET => ERR wrong ...", "EXEC => EXECABORT ...", "GET a => nil"},
-		"invalid EXEC":    {"MULTI => OK", "EXEC a => EXECABORT Transaction discarded because of: wrong ...", "GET a => nil"},
-		"two slots":       {"MULTI => OK", "INCR a => QUEUED", "INCR b => QUEUED", "EXEC => CROSSSLOT ...", "GET a => nil"},
+		"invalid command":         {"MULTI => OK", "INCR a => QUEUED", "GET => ERR wrong ...", "EXEC => EXECABORT ...", "GET a => nil"},
+		"invalid EXEC":            {"MULTI => OK", "EXEC a => EXECABORT Transaction discarded because of: wrong ...", "GET a => nil"},
+		"counter in another slot": {"MULTI => OK", "INCR a => QUEUED", "ONEXPIRE a b 1 => CROSSSLOT ...", "EXEC => EXECABORT ...", "GET a => nil"},
 		"size limit": {
 			"MULTI => OK", largeSet + " => QUEUED", largeSet + " => QUEUED", largeSet + " => QUEUED",
 			largeSet + " => ERR transaction exceeds the limit of 4 MiB...", "EXEC => EXECABORT ...", "GET a => nil",

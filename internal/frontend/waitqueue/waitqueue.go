@@ -86,8 +86,8 @@ type Waiter struct {
 }
 
 // AddWaiter appends a waiter to the queue with queueName of each of keys. signal is called when it is the first of a queue whose key,
-// claims or order may have changed. It must not block or call this package.
-func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, queueName string, signal func()) *Waiter {
+// claims or order may have changed. It must not block or call this package. slots has the slot of each key.
+func (t *Table) AddWaiter(slots []uint16, keys []order.KeyHash, queueName string, signal func()) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queues == nil {
@@ -95,9 +95,9 @@ func (t *Table) AddWaiter(slot uint16, keys []order.KeyHash, queueName string, s
 	}
 	t.waiterCount++
 	w := &Waiter{table: t, queueName: queueName, signal: signal, elements: map[order.KeyHash]*list.Element{}}
-	for _, key := range keys {
+	for index, key := range keys {
 		if w.getQueue(key) == nil {
-			t.addQueue(queueID{key, queueName}, order.GetSlotKey(slot))
+			t.addQueue(queueID{key, queueName}, order.GetSlotKey(slots[index]))
 		}
 		if w.elements[key] == nil {
 			w.elements[key] = w.getQueue(key).waiters.PushBack(w)

@@ -1,6 +1,7 @@
 package waitqueue
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -11,7 +12,7 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 	var table Table
 	signals := ""
 	addWaiter := func(name string, keys ...order.KeyHash) *Waiter {
-		return table.AddWaiter(slot, keys, "list", func() { signals += name })
+		return table.AddWaiter(slices.Repeat([]uint16{slot}, len(keys)), keys, "list", func() { signals += name })
 	}
 	expectStep := func(description string, isSatisfied bool, expectedSignals string) {
 		t.Helper()

@@ -19,7 +19,11 @@ import (
 
 // newSiteClient returns a client of the first node of site, which repeats no command.
 func (c *Cluster) newSiteClient(site int) *redis.Client {
-	return redis.NewClient(&redis.Options{Addr: c.Sites[site][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute})
+	return redis.NewClient(c.newSiteOptions(site))
+}
+
+func (c *Cluster) newSiteOptions(site int) *redis.Options {
+	return &redis.Options{Addr: c.Sites[site][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute}
 }
 
 type fallbackRouteBurst struct{ bytesPerSecond, connectionCount, pipelineLength, valueBytes int }

@@ -29,6 +29,7 @@ assert.deepEqual([await holdSeat("first"), await holdSeat("first")], [replies, r
 await assert.rejects(holdSeat("second"), /CHECKFAILED:? 1 /);
 assert.deepEqual(await sendCall(encodeCommands(["RESOLVE", stock, "first", 5])), [["committed", replies]]);
 assert.deepEqual(await sendCall(encodeCommands(["MGET", stock, seat])), [["-1", seat.key]]);
+assert.deepEqual(await sendCall(encodeCommands(["INCR", { key: `{a}${library}` }], ["DECR", { key: `{b}${library}` }])), [1, -1]);
 for (const argument of [Buffer.from("value"), new Date(), undefined, null]) {
   // @ts-expect-error A program without a type check can pass these.
   assert.throws(() => encodeCommands(["SET", seat, argument]), /is not a string/);

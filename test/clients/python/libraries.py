@@ -1,6 +1,6 @@
 """Checks libraries that build on redis-py, with their default settings.
 
-Usage: python3 libraries.py limits|flask_session HOST:PORT
+Usage: python3 libraries.py limits|flask_session|rq HOST:PORT
 """
 
 import sys
@@ -38,5 +38,18 @@ def check_flask_session(address: str) -> None:
     assert [client.get("/").text for client in (first, first, second, first)] == ["1", "2", "1", "3"]
 
 
+def check_rq(address: str) -> None:
+    import rq
+
+    connection = redis.from_url(f"redis://{address}")
+    queue = rq.Queue(connection=connection)
+    first = queue.enqueue("operator.add", 1, 2)
+    dependent = queue.enqueue("operator.mul", 3, 4, depends_on=first)
+    failing = queue.enqueue("operator.truediv", 1, 0)
+    rq.Worker([queue], connection=connection).work(burst=True)
+    assert [first.return_value(), dependent.return_value()] == [3, 12]
+    assert queue.failed_job_registry.get_job_ids() == [failing.id]
+
+
 if __name__ == "__main__":
-    {"limits": check_limits, "flask_session": check_flask_session}[sys.argv[1]](sys.argv[2])
+    {"limits": check_limits, "flask_session": check_flask_session, "rq": check_rq}[sys.argv[1]](sys.argv[2])

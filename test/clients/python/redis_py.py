@@ -63,6 +63,27 @@ def check_exec(client: Client, tag: str) -> None:
     assert run_commands(client, ["RESOLVE", stock, "first", 5]) == [[b"committed", replies]]
     assert run_commands(client, ["MGET", stock, seat]) == [[b"-1", seat.encode()]]
     assert run_commands(client, ["GET", Key(stock.encode())]) == [b"-1"]
+    check_cart(client, tag)
+
+
+def check_cart(client: Client, tag: str) -> None:
+    """Pays for a seat from a wallet in another partition, and then runs a watched MULTI on both."""
+    seat, wallet = Key(f"{{a}}{tag}"), Key(f"{{b}}{tag}")
+    assert run_commands(client, ["MSET", seat, "held", wallet, 100]) == [b"OK"]
+    for _ in range(2):
+        replies = run_commands(client, ["TOKEN", wallet, tag], ["CHECK", seat, "EQ", "held"], ["DECRBY", wallet, 90], ["SET", seat, "sold"])
+        assert replies == [b"OK", b"OK", 10, b"OK"], replies
+    if isinstance(client, redis.RedisCluster):
+        try:
+            raise AssertionError(f"expected a refusal by the library, got {client.mset({seat: 1, wallet: 1})}")
+        except redis.exceptions.RedisClusterException:
+            return
+    with client.pipeline() as pipeline:
+        pipeline.execute_command("WATCH", seat, wallet)
+        pipeline.multi()
+        pipeline.xadd(f"{tag}:sales", {"seat": seat}, id="1-1")
+        pipeline.delete(seat, wallet)
+        assert pipeline.execute() == [b"1-1", 2]
 
 
 def check_keyspace(client: Client, key_count: int, tagged_count: int) -> None:
