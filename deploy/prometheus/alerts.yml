@@ -172,6 +172,13 @@ groups:
         annotations:
           summary: "Most wall clocks have stepped by {{ $value | humanizeDuration }}, so absolute deadlines are refused."
 
+      - alert: OnetripKeysSuspended
+        expr: max by (job) (onetrip_suspended_proposals) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Transactions wait for another partition, so their keys are refused."
+
       - alert: OnetripCertificateExpiring
         expr: min by (job, instance) (onetrip_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

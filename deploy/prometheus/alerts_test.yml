@@ -278,6 +278,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'onetrip_suspended_proposals{job="onetrip", instance="a"}', values: 0 5 0 5x4}
+    alert_rule_test:
+      - {alertname: OnetripKeysSuspended, eval_time: 1m}
+      - alertname: OnetripKeysSuspended
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: onetrip}
+            exp_annotations: {summary: "Transactions wait for another partition, so their keys are refused."}
+
+  - interval: 1m
+    input_series:
       - {series: 'onetrip_certificate_expiry_timestamp_seconds{instance="a"}', values: 2500000x40}
       - {series: 'onetrip_certificate_expiry_timestamp_seconds{instance="b"}', values: 2700000x40}
     alert_rule_test:

@@ -280,3 +280,37 @@ func FuzzExecutePiece(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkCartPiece measures the two calls of one participant, and BenchmarkCartPiece/whole the same cart as one proposal.
+func BenchmarkCartPiece(b *testing.B) {
+	d := newPartitionedDatabase(b, 3)
+	d.runScript("MSET {a}free 5 {c}wallet 100")
+	operation, state := compileLine(b, cartTransaction), unchangingState{d.state}
+	pieces, inputs := d.buildPieces(operation), make([][]byte, 3)
+	executePiece := func(index int, inputs [][]byte) order.PieceResult {
+		result, err := command.ExecutePiece(state, order.Position{}, pieces[index].Keys, pieces[index].Payload, inputs, false)
+		if err != nil {
+			b.Fatal(err)
+		}
+		return result
+	}
+	for index := range inputs {
+		inputs[index] = executePiece(index, make([][]byte, 3)).Input
+	}
+	b.Run("piece", func(b *testing.B) {
+		for noInputs := make([][]byte, 3); b.Loop(); {
+			if executePiece(2, noInputs); !executePiece(2, inputs).HasEffect {
+				b.Fatal("the piece had no effect")
+			}
+		}
+	})
+	b.Run("whole", func(b *testing.B) {
+		for payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload); b.Loop(); {
+			commandtest.ApplyPayload(state, order.Position{}, operation.Keys, payload)
+		}
+	})
+}
+
+type unchangingState struct{ *commandtest.State }
+
+func (unchangingState) Set(_, _ []byte) {}

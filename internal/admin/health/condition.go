@@ -28,6 +28,7 @@ const (
 	KindRestoring        Kind = "restoring"
 	KindHalted           Kind = "halted"
 	KindReplicasDiffer   Kind = "replicas_differ"
+	KindSuspended        Kind = "suspended"
 	KindClockStep        Kind = "clock_step"
 	KindWrongClocks      Kind = "wrong_clocks"
 	KindDoubtedClocks    Kind = "doubted_clocks"
@@ -66,6 +67,7 @@ func (a *assessment) listConditions() {
 	a.result.Conditions = []Condition{}
 	a.addRefusedPartitions()
 	a.addReplicaConditions()
+	a.addSuspendedWrites()
 	a.addClockConditions()
 	if a.isAtRisk(a.result.Margin) {
 		a.addNoMargin()
@@ -121,6 +123,17 @@ func (a *assessment) addReplicaConditions() {
 	}
 	if halted != 0 {
 		a.addCondition(KindHalted, SeverityCritical, halted, "a replica has halted at "+a.formatSites(halted), runbook)
+	}
+}
+
+func (a *assessment) addSuspendedWrites() {
+	count := 0
+	for _, p := range a.result.Partitions {
+		count += p.SuspendedCount
+	}
+	if count > 0 {
+		a.addCondition(KindSuspended, SeverityWarning, 0, formatCount(count, "command")+selectForm(count, " waits", " wait")+" for another partition",
+			"Their keys get -NOQUORUM until that partition has a majority again.")
 	}
 }
 

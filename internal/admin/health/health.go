@@ -25,6 +25,8 @@ type Replica struct {
 	Refusal string `json:"refusal,omitempty"`
 	// DifferingSites have a replica whose digest differs from the majority's.
 	DifferingSites []string `json:"differing_sites,omitempty"`
+	// SuspendedCount is the number of proposals that wait for another partition.
+	SuspendedCount int `json:"suspended,omitempty"`
 }
 
 // GetLiveSites returns Voters. Without a majority no epoch can remove a failed site, so a replica that does not serve

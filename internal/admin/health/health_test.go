@@ -96,6 +96,7 @@ func TestAssessClusterNamesEffectAndCause(t *testing.T) {
 		"Writes commit, but the data differs at c": {func(i *Input) {
 			i.changeReplicas(0b100000, func(r *Replica) { r.DifferingSites = []string{"c"} })
 		}, SeverityCritical, 3},
+		"Writes commit, but 2 commands wait for another partition": {changeAll(func(r *Replica) { r.SuspendedCount = 2 }), SeverityWarning, 3},
 		"Writes commit, but a replica has halted at b": {func(i *Input) {
 			i.changeReplicas(0b10, func(r *Replica) { stopServing(r); r.IsHalted = true })
 		}, SeverityCritical, 2},

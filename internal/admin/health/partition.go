@@ -17,8 +17,9 @@ type Partition struct {
 	Epoch     order.Epoch `json:"epoch"`
 	Scheme    string      `json:"scheme"`
 	LiveSites []string    `json:"live_sites"`
-	// IsRestoring and DifferingSites are as in Replica.
+	// IsRestoring, SuspendedCount and DifferingSites are as in Replica.
 	IsRestoring    bool       `json:"restoring,omitempty"`
+	SuspendedCount int        `json:"suspended,omitempty"`
 	DifferingSites []string   `json:"differing_sites,omitempty"`
 	Severity       Severity   `json:"severity"`
 	Summary        string     `json:"summary"`
@@ -98,6 +99,7 @@ func (a *assessment) assessPartition(placement Placement) Partition {
 	switch {
 	case p.IsServing && !reference.IsRestoring:
 		p.Writes, p.Margin = WritesCommit, max(0, ComputeMargin(p.ID, p.voters, a.majority).Margin)
+		p.SuspendedCount = reference.SuspendedCount
 		a.summarizeServingPartition(&p)
 	case !p.IsServing && unpolled != 0 && len(a.Sites)-a.silentSites.Count() >= a.majority:
 		p.Writes, p.Severity, p.Summary = WritesUnknown, SeverityUnknown, "no serving replica has been polled yet"

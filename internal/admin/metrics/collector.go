@@ -112,7 +112,7 @@ func (c *Collector) collectOperations(s scrape) {
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
 func (c *Collector) collectReplicas(s scrape, v report.View) {
 	var epoch order.Epoch
-	var servingCount, coordinatedCount, haltedCount, requestCount, retainedBytes int
+	var servingCount, coordinatedCount, haltedCount, requestCount, suspendedCount, retainedBytes int
 	var keyCount int64
 	var floor, lag, durableLag, linkDelay time.Duration
 	siteCount := len(v.Cluster.Sites)
@@ -138,6 +138,7 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 		lag, durableLag = max(lag, gauges.KnownLag), max(durableLag, gauges.DurableLag)
 		linkDelay = max(linkDelay, gauges.LinkDelay)
 		requestCount += status.RequestCount
+		suspendedCount += status.SuspendedCount
 		retainedBytes += status.RetainedBytes
 		keyCount += gauges.KeyCount
 	}
@@ -150,6 +151,7 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())
 	s.addGauge("onetrip_link_delay_seconds", "Greatest wait of proposals for the links to or from a replica's second slowest peer.", linkDelay.Seconds())
 	s.addGauge("onetrip_pending_requests", "Requests that are not finished.", float64(requestCount))
+	s.addGauge("onetrip_suspended_proposals", "Proposals that wait for another partition, and whose keys are refused meanwhile.", float64(suspendedCount))
 	s.addGauge("onetrip_retained_bytes", "Memory of the retained proposals and vote logs.", float64(retainedBytes))
 	s.addGauge("onetrip_keys", "Keys in this node's replicas.", float64(keyCount))
 	if floor > 0 {

@@ -27,7 +27,7 @@ func (r *Reporter) IsBehind(status *replica.Status) bool {
 func (r *Reporter) describeReplica(v View, id placement.PartitionID) (health.Replica, *replica.Status) {
 	local := v.Partitions[id]
 	isServing, status, isBlocked := local.IsServing(), local.GetStatus(), local.IsBlocked() // The status can be older than the last change of isServing.
-	described := health.Replica{IsHalted: status.IsHalted, DifferingSites: r.node.GetComparisonStatus(id).DifferingSites}
+	described := health.Replica{IsHalted: status.IsHalted, SuspendedCount: status.SuspendedCount, DifferingSites: r.node.GetComparisonStatus(id).DifferingSites}
 	described.Connected, described.IsServing = status.Connected, isServing && status.Configuration != nil
 	switch {
 	case v.IsDraining:

@@ -200,13 +200,16 @@ def check_scripts(client: Client, name: str) -> None:
 
 
 def check_pubsub(client: Client, publisher: redis.Redis, channel: str) -> None:
-    subscription = client.pubsub()  # type: ignore[no-untyped-call]
+    subscription = client.pubsub()
     subscription.subscribe(channel)
     subscription.psubscribe(f"__keyspace@0__:{channel}")
     messages = subscription.listen()
     assert [next(messages)["type"] for _ in range(2)] == ["subscribe", "psubscribe"]
     assert client.publish(channel, "local") == 1
-    assert publisher.pipeline().publish(channel, "remote").set(channel, "held", px=1).execute() == [0, True]
+    pipeline = publisher.pipeline()
+    pipeline.publish(channel, "remote")
+    pipeline.set(channel, "held", px=1)
+    assert pipeline.execute() == [0, True]
     assert [next(messages)["data"] for _ in range(5)] == [b"local", b"remote", b"set", b"expire", b"expired"]
 
 
