@@ -24,6 +24,7 @@ const (
 
 // throttle is the state of a partition that has refused this node's commands lately.
 type throttle struct {
+	startTime   time.Duration
 	creditCount float64
 	// usedCount is the number of unanswered commands.
 	usedCount int
@@ -138,7 +139,11 @@ func (c *core) adjustCredits(r *request, reply Reply) {
 		if t == nil {
 			t = c.startThrottle(r.operation.Partition)
 		}
-		t.creditCount, t.lastRefusalTime = max(t.creditCount-1, minCreditCount), c.now
+		t.creditCount = max(t.creditCount-1, minCreditCount)
+		// A command from before the throttle may have waited for a stall that has ended.
+		if t.lastRefusalTime = max(t.lastRefusalTime, r.dispatchTime); r.dispatchTime >= t.startTime {
+			t.lastRefusalTime = c.now
+		}
 	case t == nil || 2*t.usedCount < int(t.creditCount):
 	case c.now-t.lastRefusalTime > SheddingDuration/2:
 		t.creditCount++
@@ -148,7 +153,7 @@ func (c *core) adjustCredits(r *request, reply Reply) {
 }
 
 func (c *core) startThrottle(partition placement.PartitionID) *throttle {
-	t := &throttle{}
+	t := &throttle{startTime: c.now}
 	c.throttles[partition] = t
 	for _, f := range c.flows {
 		for r := f.first; r != nil && f.key.partition == partition; r = r.next {

@@ -159,3 +159,17 @@ func TestThrottlePassesQuietSlotsBesideAHotOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalAfterAStallThrottlesNoLaterBurst(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].limitRate(0)
+	s.nodes[0].inbound[1].isStalled = true
+	write := s.submitWrite(1)
+	s.runFor(SheddingDuration)
+	s.nodes[1].shouldRefuse, s.nodes[0].inbound[1].isStalled = nil, false
+	s.runFor(tickInterval)
+	if count := len(s.offerWrites(2000, simulatedStep)); count != 2000 {
+		t.Errorf("%d commands of the burst passed; expected all 2000", count)
+	}
+	s.expectOutcome(write, ReplyOverloaded.Data, time.Second)
+}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkBulkLoadAfterStall returns the first error of a pipeline on one slot that starts 0.5 s after a processor stall.
@@ -36,6 +36,6 @@ func checkBulkLoadAfterStall(t *testing.T, seed uint64) (pipelineError error) {
 
 func TestBulkLoadOfOneSlotSucceedsAfterAProcessorStall(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		knownissue.ExpectIntermittentFailure(t, func() error { return checkBulkLoadAfterStall(t, seed) })
+		testutil.RequireNoError(t, checkBulkLoadAfterStall(t, seed))
 	})
 }
