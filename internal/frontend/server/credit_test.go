@@ -8,7 +8,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -76,12 +75,9 @@ func TestLongValuesOfAnotherNodeLimitWritesInFlight(t *testing.T) {
 			requests := encodeCommands(slices.Repeat([]string{"SETRANGE long 0 x"}, maxInFlightCount+1)...)
 			go func() { _, _ = client.socket.Write(requests) }() // After a failure, waitUntilBlocked times out.
 			server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) > 0 && len(backend) == p.inFlightCount })
-			knownissue.ExpectFailure(t, func() error {
-				if len(backend) > expectedCount {
-					return fmt.Errorf("%d writes are in flight, expected at most %d", len(backend), expectedCount)
-				}
-				return nil
-			})
+			if len(backend) > expectedCount {
+				t.Errorf("%d writes are in flight, expected at most %d", len(backend), expectedCount)
+			}
 		})
 	}
 }

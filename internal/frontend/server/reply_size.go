@@ -44,11 +44,14 @@ func (t *replySizeTable) recordSize(key replyKey, size int) {
 	}
 }
 
-// predictSize returns the recorded size of the reply to r, whose first operation is operation. It records the size of a long write.
+// predictSize returns the recorded size of the reply to r, whose first operation is operation. It records the size of a long write,
+// and charges a write that may rewrite such a value.
 func (t *replySizeTable) predictSize(r *request, operation *command.Operation) int {
 	switch {
 	case !r.isRead && len(operation.Payload) >= minRecordedBytes && operation.CostClass == 0:
 		t.recordSize(computeReplyKey(operation), len(operation.Payload))
+	case !r.isRead && r.hasCredit && len(operation.Keys) == 1:
+		r.inFlightBytes += t.getSize(replyKey(operation.Keys[0]))
 	case r.isRead && (operation.ReturnsValues || operation.Kind == command.KindStaleRead):
 		r.replyKey = computeReplyKey(operation)
 		size := t.getSize(r.replyKey)
