@@ -71,7 +71,7 @@ func (s *slotPacer) recordStep(start, end time.Duration, hasWork bool, queueDela
 
 // adjustRate ends a window that is complete. shareRate is Replica.ShareSlotRate. The sites average their rates, so
 // they get equal shares, and one site's noise has little effect.
-func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64) {
+func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(rate uint32, isBusy bool) float64) {
 	now, window := s.lastStepEnd, s.lastStepEnd-s.windowStart
 	if window < limiterWindow {
 		return
@@ -87,7 +87,7 @@ func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(uint32) float64)
 	if hasDelayed && s.utilization >= minUtilization {
 		reportedRate = uint32(s.slotRate)
 	}
-	peerRate := shareRate(reportedRate)
+	peerRate := shareRate(reportedRate, 2*s.utilization > 1)
 	if s.utilization < minUtilization && peerRate == 0 {
 		s.pacingEnd = now
 	} else if isSaturated || hasDelayed {

@@ -9,7 +9,7 @@ func TestDelayedWritesDoNotExtendPacingOfAnIdleReplica(t *testing.T) {
 		end := pacer.windowStart + limiterWindow
 		pacer.hasDelayed = true
 		pacer.recordStep(end, end, false, 0)
-		pacer.adjustRate(isSaturated, func(uint32) float64 { return 0 })
+		pacer.adjustRate(isSaturated, func(uint32, bool) float64 { return 0 })
 	}
 	if finishWindow(true); pacer.nextStartTimes == nil {
 		t.Fatal("no slot is paced after a saturated window")

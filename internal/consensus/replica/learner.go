@@ -109,21 +109,35 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 		return false, true
 	}
 	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
-	// Paced slots keep all processors near saturation, where a slightly busier one has far longer backlogs than the median.
-	if r.getPeerSlotRate() > 0 {
-		stallDelay = max(stallDelay, slowFactor*minSlowDelay)
-	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
 	isLagging := r.isVoter(latest) && (r.learner.lag.aheadSites&voters).Count() >= r.getMajority()
 	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
 	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
-	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
+	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay) && !r.isCatchingUp()
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&
 		slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
 	return isStalling || isInboundSlow || isClockAhead || (isOutboundSlow || isLagging) && !r.hasLateDelegate(latest, voters), false
+}
+
+// isCatchingUp reports whether the replica is no voter for a reason other than its speed. It is then expected to have a backlog.
+func (r *Replica) isCatchingUp() bool { return !r.learner.isActive && !r.isLatestVoter() }
+
+// hasBacklogAlone reports whether the replica has work left while most voters have spare capacity. Near saturation, a slightly
+// busier replica has far longer backlogs than the others, and its clients would overload the next site in turn.
+func (r *Replica) hasBacklogAlone() bool {
+	if !r.IsPaused() || !r.cadence.isActive(r.now) || r.isCatchingUp() {
+		return false
+	}
+	voters, busyCount := r.getOtherVoters(), 0
+	for site := range voters.All() {
+		if r.peers[site].header.isBusy {
+			busyCount++
+		}
+	}
+	return r.learner.isActive || 2*busyCount < voters.Count()
 }
 
 // hasLateDelegate reports whether this site's delegate is far slower than its other peers, which explains late attempts and a lag.

@@ -35,13 +35,10 @@ func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest ti
 }
 
 // ShareSlotRate tells the peers the rate to which this replica's driver limits a slot, or 0 if it delays none. It returns
-// the mean of the connected peers' rates other than 0, or else 0.
-func (r *Replica) ShareSlotRate(rate uint32) (mean float64) {
-	r.peers[r.site].header.slotRate = rate
-	return r.getPeerSlotRate()
-}
-
-func (r *Replica) getPeerSlotRate() float64 {
+// the mean of the connected peers' rates other than 0, or else 0. isBusy means that the driver could not serve twice its load.
+func (r *Replica) ShareSlotRate(rate uint32, isBusy bool) (mean float64) {
+	own := &r.peers[r.site].header
+	own.slotRate, own.isBusy = rate, isBusy
 	var sum, count float64
 	for site := range r.links.getConnectedPeers().All() {
 		if reported := r.peers[site].header.slotRate; reported > 0 {

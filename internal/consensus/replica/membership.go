@@ -112,14 +112,14 @@ func (r *Replica) isReady() bool {
 		r.now.Timestamp != 0 && !r.isBelowTruncationPosition() && (!r.hasBacklog() || r.isKeepingUp())
 }
 
-// hasBacklog reports whether data for this replica waits at a peer or in the driver.
+// hasBacklog reports whether data for this replica waits at a peer, in the driver or for its execution.
 func (r *Replica) hasBacklog() bool {
 	for site := range r.links.getConnectedPeers().All() {
 		if r.peers[site].header.hasBacklog {
 			return true
 		}
 	}
-	return r.hasQueuedMessages
+	return r.hasQueuedMessages || r.IsPaused()
 }
 
 // membership is what the next epoch's members, live sites and coordinator would be now.

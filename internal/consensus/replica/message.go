@@ -81,7 +81,7 @@ func (f format) serializeHeader(c *codec.Coder, h *header) {
 		serializePosition(c, &h.snapshot, h.time)
 	}
 	codec.Bool(c, &h.isDraining)
-	codec.Bool(c, &h.isQuiescent)
+	codec.Flags(c, &h.isQuiescent, &h.isBusy)
 	codec.Signed(c, &h.stepDelay, 0)
 	codec.Unsigned(c, &h.slotRate)
 	codec.Signed(c, &h.quorumDelay, 0)

@@ -41,6 +41,7 @@ type header struct {
 	isQuiescent               bool           // the sender's next flush may take Limits.QuiescentInterval
 	stepDelay                 time.Duration  // see ShareStepDelay
 	slotRate                  uint32         // see ShareSlotRate
+	isBusy                    bool           // see ShareSlotRate
 	quorumDelay               time.Duration  // see measureQuorumDelay
 	delayReport               peerdelay.Report
 	leases                    leaseReport
@@ -318,6 +319,7 @@ func (r *Replica) buildHeader() header {
 		isQuiescent:               r.quiescence.isQuiescent,
 		stepDelay:                 r.peers[r.site].header.stepDelay,
 		slotRate:                  r.peers[r.site].header.slotRate,
+		isBusy:                    r.peers[r.site].header.isBusy,
 		leases:                    r.buildLeaseReport(),
 		barrierRequest:            r.reads.lastBarrier,
 		barrierEpoch:              r.getBarrierEpoch(),

@@ -49,7 +49,7 @@ func (r *Replica) chooseAcknowledgement(p *peer) messageNumber {
 		w.runs, w.byteCount = w.runs[1:], w.byteCount-w.runs[0].byteCount
 	}
 	if len(w.runs) > 0 && (r.IsPaused() || r.hasQueuedMessages || r.isBelowTruncationPosition()) {
-		w.busyUntil = r.now.Monotonic + r.limits.RequestTimeout
+		w.busyUntil = r.now.Monotonic + r.roundTimeout
 	}
 	if w.byteCount <= r.limits.WindowBytes/2 || r.now.Monotonic >= w.busyUntil {
 		w.acknowledged = p.header.number

@@ -42,10 +42,22 @@ func (r *Replica) GetReturnState() (state ReturnState) {
 
 func (h *header) isSaturated() bool { return h.stepDelay > MaxLinkDelay }
 
-// isDelayingInput reports whether the running source may look late only because this replica catches up on a saturated
-// processor. Relayed copies of the backlog would multiply its work.
+// isReceivingBacklog reports whether the data of source is old because this replica, which is no voter, catches up.
+func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {
+	return r.peers[source].header.sendDelay > 0 && !r.isLatestVoter()
+}
+
+func (r *Replica) isLatestVoter() bool {
+	latest := r.epochs.getLatest()
+	return latest != nil && r.isVoter(latest)
+}
+
+// isDelayingInput reports whether the running source may look late only because this replica catches up on a busy
+// processor, or is still connecting. Relayed copies of the backlog would multiply its work.
 func (r *Replica) isDelayingInput(source knowledge.Site) bool {
-	if !r.peers[r.site].header.isSaturated() || r.isVoter(r.epochs.getLatest()) || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
+	own := &r.peers[r.site].header
+	hasOwnDelay := own.isBusy || own.isSaturated() || r.now.Monotonic-r.links.quorumLostAt < r.roundTimeout
+	if !hasOwnDelay || r.isLatestVoter() || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
 		return false
 	}
 	for site := range r.links.getConnectedPeers().All() {

@@ -32,7 +32,7 @@ func (r *Replica) buildDelayReport() peerdelay.Report {
 
 // recordFlush runs at the end of each flush.
 func (r *Replica) recordFlush() {
-	if r.stallMeter.RecordFlush(r.now.Monotonic, r.GetDeadline(), r.getMaxSilence(), r.IsPaused() && r.cadence.isActive(r.now)) {
+	if r.stallMeter.RecordFlush(r.now.Monotonic, r.GetDeadline(), r.getMaxSilence(), r.hasBacklogAlone()) {
 		r.updateShortcuts()
 		r.learner.lag.recordWindow(r.site, r.positions.stable, r.peers)
 		isSlow, isNeeded := r.compareWithVoters()
@@ -75,7 +75,7 @@ func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowled
 	peers := connected.Without(r.site)
 	for site := range peers.All() {
 		age, fasterCount := getAge(site), 1
-		if age <= r.getMaxSilence() {
+		if age <= r.getMaxSilence() || r.isReceivingBacklog(site) {
 			continue
 		}
 		for other := range peers.All() {

@@ -17,7 +17,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
@@ -129,7 +128,6 @@ func checkHotShow(t *testing.T, seed uint64, booking *workload.Workload, test ho
 	return violations
 }
 
-// Three sites have no spare voter, so the busiest replica cannot become a learner.
 func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
 	const saturatedGoodput = 4830 // without the slotPacer
 	test := hotShowCase{connectionCount: 500, rate: 5000, maxMeanFloors: 1.2, maxP99Floors: 1.5, minGoodput: 0.9 * saturatedGoodput}
@@ -141,11 +139,10 @@ func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
 	})
 }
 
-// Unrelated code changes alter which seeds fail, so no seed is pinned.
 func TestHotShowAtSevenSitesDoesNotDelayOtherShows(t *testing.T) {
 	const saturatedGoodput = 4950 // without the slotPacer
 	test := hotShowCase{connectionCount: 200, rate: 2000, maxMeanFloors: 1.22, maxP99Floors: 1.6, minGoodput: 0.85 * saturatedGoodput}
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		knownissue.ExpectIntermittentFailure(t, func() error { return checkHotShow(t, seed, newBookingLoad(t, hotShowDuration), test) })
+		testutil.RequireNoError(t, checkHotShow(t, seed, newBookingLoad(t, hotShowDuration), test))
 	})
 }
