@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 const (
 	// costUnitDuration is about a replica's CPU time for one key of a small write.
 	costUnitDuration = 10 * time.Microsecond
+	// A connection's credits cover targetStepDelay of execution. With less than a round trip, the replicas would idle between its windows.
+	creditUnitDuration = targetStepDelay / router.MaxCreditCost
 	// unmeasuredScriptCost lets an idle partition start the router.InitialCreditCount scripts of about one connection.
 	unmeasuredScriptCost = 24
 	// A sample has the weight costSmoothing in the mean of its class. It counts as at most maxCostGrowth times that mean,
@@ -27,9 +30,9 @@ func (m *measuredCosts) getCost(operation *command.Operation) int {
 	return int(m[operation.CostClass])
 }
 
-// recordExecution returns the cost of an execution of this duration, which is at least 1.
+// recordExecution returns the router.Reply.Cost of an execution of this duration, which is at least 1.
 func (m *measuredCosts) recordExecution(class command.CostClass, duration time.Duration) int {
 	cost := max(float32(duration)/float32(costUnitDuration), 1)
 	m[class] += costSmoothing * (min(cost, maxCostGrowth*max(m[class], 1)) - m[class])
-	return int(cost)
+	return max(int(duration/creditUnitDuration), 1)
 }

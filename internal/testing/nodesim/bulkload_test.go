@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -61,6 +62,34 @@ func TestSlowestSiteCommitsDuringABulkLoadElsewhere(t *testing.T) {
 				t.Errorf("second %d has %d failed commands, and %d of them are refusals; expected only refusals, and at most %d",
 					entry.Second, entry.FailureCount, entry.RefusalCount, maxRefusalCount)
 			}
+		}
+	})
+}
+
+// The simulated costs of both commands are equal, but only that of EXPIRE is measured. Its credits take two round trips to grow.
+func TestPipelineOfMeasuredCommandsIsNearlyAsFastAsAPlainOne(t *testing.T) {
+	const commandCount, maxRatio = 40_000, 1.4
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		var durations [2]time.Duration
+		load := keepFirstSites(newBookingLoad(t, 6*time.Second), 3)
+		const floor = 124 * time.Millisecond // the mean of ring7
+		load.Topology.RoundTrips = [][]time.Duration{{0, floor, floor}, {floor, 0, floor}, {floor, floor, 0}}
+		runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(ctx context.Context, c *Cluster) error {
+			for site, name := range []string{"SET", "EXPIRE"} {
+				client, start := c.newSiteClient(site), time.Now()
+				pipeline := client.Pipeline()
+				for index := range commandCount {
+					pipeline.Do(ctx, name, fmt.Sprint("bulk:", index), 1000)
+				}
+				_, err := pipeline.Exec(ctx)
+				if durations[site] = time.Since(start); errors.Join(err, client.Close()) != nil {
+					return fmt.Errorf("the pipeline of %s: %w", name, err)
+				}
+			}
+			return nil
+		}})
+		if t.Logf("SET takes %v, and EXPIRE %v", durations[0], durations[1]); float64(durations[1]) > maxRatio*float64(durations[0]) {
+			t.Errorf("expected a ratio of at most %v", maxRatio)
 		}
 	})
 }
