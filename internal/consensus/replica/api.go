@@ -74,7 +74,7 @@ type Limits struct {
 	StallRounds float64
 	// SwitchRounds is how many round timeouts ahead a planned switch is scheduled, so that all sites learn of it in time.
 	SwitchRounds float64
-	// RequestTimeout is the longest that a request waits for its answer.
+	// RequestTimeout is the longest that a request waits for its answer. Long round trips extend it to GetMaxRequestTimeout.
 	RequestTimeout time.Duration
 	// StoreFlushInterval is the most time between requests to make the store durable.
 	StoreFlushInterval time.Duration
@@ -219,7 +219,7 @@ type Request struct {
 	Transaction *Transaction
 	// Deadline, by Clock.Monotonic, shortens Limits.RequestTimeout unless it is zero.
 	Deadline time.Duration
-	// Done is called exactly once, within Limits.RequestTimeout and one interval.
+	// Done is called exactly once, within Limits.GetMaxRequestTimeout and one interval.
 	Done func(Result)
 }
 

@@ -99,7 +99,7 @@ func (r *Replica) completeLocalGroups() {
 			local.spare = group.reads[:0]
 			return true
 		}
-		return r.now.Monotonic-group.startedAt > r.limits.RequestTimeout
+		return r.now.Monotonic-group.startedAt > r.limits.GetMaxRequestTimeout()
 	})
 	if local.needsBarrier(r.now.Monotonic) {
 		r.cadence.scheduleMessages(r.site)

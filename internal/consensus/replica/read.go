@@ -102,7 +102,7 @@ func (r *Replica) updateBarriers() {
 }
 
 func (r *Replica) startBarrier() {
-	b := r.reads.addBarrier(r.now.Monotonic + r.limits.RequestTimeout)
+	b := r.reads.addBarrier(r.now.Monotonic + r.limits.GetMaxRequestTimeout())
 	r.watchReads(b.reads, false)
 	r.reads.local.attachBarrier(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {

@@ -111,7 +111,7 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	// Without a split vote, the survivors' votes and closes are about to decide everything.
 	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
 	// silence ends. See journal/design/failure-policy.md.
-	if hasFailure && planned.isViable && (!latest.canCommitWithout(planned.failed) || slices.ContainsFunc(r.epochs.retained, hasSplitVote)) {
+	if hasFailure && planned.isViable && slices.ContainsFunc(r.epochs.retained, hasSplitVote) {
 		timeout = r.getStallTimeout() / 3
 	}
 	if !hasFailure {
@@ -134,9 +134,8 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
 		dropped := r.findDroppedVoters(e)
 		isBlocking = isBlocking || dropped != 0 && r.isVoter(e) && !e.canCommitWithout(dropped)
-		// During a switch, an epoch that needs the failed voters waits neither for their exclusion nor for an earlier seal.
-		isSwitching := e != latest || len(selected) > 0
-		isBlocking = isBlocking || isSwitching && hasFailure && planned.isViable && r.isVoter(e) && !e.canCommitWithout(planned.failed)
+		// Closes keep the stable position moving in an epoch that needs the failed voters, so no stall would end it.
+		isBlocking = isBlocking || hasFailure && planned.isViable && r.isVoter(e) && !e.canCommitWithout(planned.failed)
 		// An origin that never learns of the successor keeps the stable position moving within e.
 		isBlocking = isBlocking || r.isOverdue(e, 3*r.getStallTimeout())
 		if isBlocking || e.isFrozen() || isOldest && e == latest && (r.reconfiguration.hasTimedOutRequest || r.hasFutureProposal(e)) && r.isVoter(e) {

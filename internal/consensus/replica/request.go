@@ -68,7 +68,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
 	}
-	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
+	q := r.requests.addRequest(&submitted, now.Monotonic, r.getRequestTimeout())
 	if q.Transaction != nil || !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
@@ -336,7 +336,7 @@ func (r *Replica) expireRequests() {
 		latest := r.epochs.getLatest()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest && !r.awaitsInput(q.attempt) || q.exclusionCount > 0 && q.excludedEpoch == latest.number
 		isExplainedByLoss := r.links.hasLossyLink && q.exclusionCount == 1 // A clock error excludes the retry too.
-		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
+		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.getRequestTimeout() && !r.IsPaused() {
 			r.reconfiguration.hasTimedOutRequest = true
 		}
 	}

@@ -15,6 +15,9 @@ import (
 // minRoundTimeout covers the scheduling and sync delays that a short round trip does not predict.
 const minRoundTimeout = 200 * time.Millisecond
 
+// requestRounds covers a first attempt, the detection of a failure, a seal and a retry, which take five, and a retransmission in each.
+const requestRounds = 9
+
 // addTransit adds a message that the peer flushed at sent, and whose data had waited sendDelay for the link.
 func (p *peer) addTransit(now Clock, sent order.Timestamp, sendDelay time.Duration) {
 	if now.Timestamp != 0 && sent != 0 {
@@ -53,6 +56,13 @@ func (r *Replica) computeRoundTimeout() time.Duration {
 		}
 	}
 	return max(minRoundTimeout, min(slowest+r.limits.IdleInterval, r.limits.RequestTimeout/3))
+}
+
+// GetMaxRequestTimeout is 3 s by default, which is what the deadline of a client's command leaves to its replica.
+func (l Limits) GetMaxRequestTimeout() time.Duration { return l.RequestTimeout * 6 / 5 }
+
+func (r *Replica) getRequestTimeout() time.Duration {
+	return min(max(requestRounds*r.roundTimeout, r.limits.RequestTimeout), r.limits.GetMaxRequestTimeout())
 }
 
 func (r *Replica) getStallTimeout() time.Duration {

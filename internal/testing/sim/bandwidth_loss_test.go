@@ -19,7 +19,7 @@ func TestSuddenBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 	c := startRing(t, synthesis.Leader)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/10)
 	writes := submitLargeWrites(t, c, c.GetSites(), time.Second)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	testutil.RequireNoError(t, checkNoUnknownOutcome(writes))
 }
 
@@ -30,7 +30,7 @@ func TestSevereBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 	c := startRing(t, synthesis.Leader)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/20)
 	writes := submitLargeWrites(t, c, c.GetSites(), time.Second)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	knownissue.ExpectFailure(t, func() error { return checkNoUnknownOutcome(writes) })
 }
 
@@ -43,7 +43,7 @@ func TestSuddenInboundBandwidthLossGivesNoUnknownOutcomeElsewhere(t *testing.T) 
 	others := c.GetSites().Without(slowSite)
 	c.SetBandwidth(others, knowledge.NewSiteSet(slowSite), limitedBandwidth/4)
 	writes := submitLargeWrites(t, c, others, 2*time.Second)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	testutil.RequireNoError(t, checkNoUnknownOutcome(writes))
 }
 
@@ -55,7 +55,7 @@ func TestLastingBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 			c := startRing(t, preset)
 			c.SetBandwidth(c.GetSites(), c.GetSites(), bandwidth)
 			writes := submitLargeWrites(t, c, c.GetSites(), 3*time.Second)
-			testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+			testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 			if err := checkNoUnknownOutcome(writes); err != nil {
 				t.Errorf("%s at %d bytes/s: %v", preset, bandwidth, err)
 			}

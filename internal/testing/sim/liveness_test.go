@@ -51,7 +51,7 @@ func saturateLinks(t *testing.T, c *Cluster, duration time.Duration) [][]*Operat
 func checkMostWritesCommit(t *testing.T, c *Cluster, sites knowledge.SiteSet) {
 	t.Helper()
 	writes := saturateLinks(t, c, 10*time.Second)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	for site := range sites.All() {
 		submittedCount := len(writes[site])
 		acknowledgedCount := len(slices.DeleteFunc(writes[site], func(write *Operation) bool { return !write.IsAcknowledged() }))

@@ -48,7 +48,7 @@ func setRetransmissionRate(c *Cluster, sites knowledge.SiteSet, rate float64) {
 // checkAcknowledgements returns an error unless all operations succeed within the request timeout.
 func checkAcknowledgements(t *testing.T, c *Cluster, operations []*Operation) error {
 	t.Helper()
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	if failed := slices.DeleteFunc(slices.Clone(operations), (*Operation).IsAcknowledged); len(failed) > 0 {
 		return fmt.Errorf("%d of %d operations failed", len(failed), len(operations))
 	}
@@ -114,7 +114,7 @@ func TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
 		t.Run(preset, func(t *testing.T) {
 			c := startPresetOnEquidistantSites(t, preset, 5, 600*time.Millisecond, 1)
 			submitWrites(t, c, c.GetSites(), time.Second)
-			knownissue.ExpectIntermittentFailure(t, func() error { return checkOtherSitesDuringCrash(t, c, 0) })
+			testutil.RequireNoError(t, checkOtherSitesDuringCrash(t, c, 0))
 		})
 	}
 }

@@ -157,7 +157,7 @@ func (n *Node) checkTimeouts() {
 		n.operations = n.operations[1:]
 	}
 	c := n.cluster
-	if len(n.operations) > 0 && c.now > n.operations[0].submittedAt+c.options.Limits.RequestTimeout {
+	if len(n.operations) > 0 && c.now > n.operations[0].submittedAt+c.options.Limits.GetMaxRequestTimeout() {
 		c.failf("%v is unanswered after its timeout", n.operations[0])
 	}
 	interval := c.options.Limits.IdleInterval

@@ -31,7 +31,7 @@ func TestMinorityRefusesWritesDespiteRecurringStallsOfPeer(t *testing.T) {
 	c.SetCut(c.GetSites()&^minority, minority, true)
 	testutil.RequireNoError(t, c.RunFor(600*time.Millisecond))
 	writes := submitWrites(t, c, minority, time.Second)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout+time.Second))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()+time.Second))
 	for site := range minority.All() {
 		for index, write := range writes[site] {
 			if !write.IsAnswered || write.Result.Outcome != replica.OutcomeNoQuorum {

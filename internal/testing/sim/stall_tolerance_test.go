@@ -115,7 +115,7 @@ func TestBareMajorityOutlastsRetransmissionWithoutProposing(t *testing.T) {
 	if c.GetServingSites().Has(0) {
 		t.Error("site 0 still serves after a silence of more than a round trip")
 	}
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	if write.Result.Outcome != replica.OutcomeNoQuorum {
 		t.Errorf("the write during the silence has outcome %v; expected OutcomeNoQuorum", write.Result.Outcome)
 	}

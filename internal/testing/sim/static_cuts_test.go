@@ -71,7 +71,7 @@ func checkStaticCuts(t *testing.T, preset string, pattern cutPattern, majority k
 	operations := submitRoutedCommands(t, c, majority, settlingTime)
 	settledEpochCount := len(c.configurations)
 	operations = append(operations, submitRoutedCommands(t, c, majority, quietTime)...)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.GetMaxRequestTimeout()))
 	description := fmt.Sprintf("%s, majority %07b, cuts %07b", preset, majority, pattern)
 	if failed := slices.DeleteFunc(operations, (*Operation).IsAcknowledged); len(failed) > 0 {
 		t.Errorf("%s: %d commands failed, submitted from %v to %v; expected none", description, len(failed), failed[0].submittedAt, failed[len(failed)-1].submittedAt)
