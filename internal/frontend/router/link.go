@@ -161,17 +161,20 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.resetLink(l)
 		return err
 	}
-	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isReceiving && !l.isReachable
+	// With a round trip above the lease, the peer would drop requests, and their outcomes would be unknown.
+	hasLeaseExpired := c.now > received.echoedLeaseExpiry
+	isReachable := received.isReceiving && (!hasLeaseExpired || !l.isRemote)
+	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || isReachable && !l.isReachable
 	c.observeHeader(l, &received)
 	if received.receiverToken != l.ownToken {
 		return nil
 	}
-	if c.now > received.echoedLeaseExpiry && slices.ContainsFunc(entries, func(e entry) bool { return !e.isReply }) {
+	if hasLeaseExpired && slices.ContainsFunc(entries, func(e entry) bool { return !e.isReply }) {
 		c.resetLink(l)
 		return nil
 	}
 	c.renewLease(l, received.echoedLeaseExpiry)
-	l.isReachable = received.isReceiving
+	l.isReachable = isReachable
 	for index := range entries {
 		c.receiveEntry(l, &entries[index], received.clockOffset)
 	}
