@@ -131,13 +131,18 @@ func (r *Replica) hasBacklogAlone() bool {
 	if !r.IsPaused() || !r.cadence.isActive(r.now) || r.isCatchingUp() {
 		return false
 	}
-	voters, busyCount := r.getOtherVoters(), 0
+	return r.learner.isActive || !r.holdsForHalfOfVoters(func(h *header) bool { return h.isBusy })
+}
+
+// holdsForHalfOfVoters reports whether at least half of the other voters' headers satisfy predicate.
+func (r *Replica) holdsForHalfOfVoters(predicate func(*header) bool) bool {
+	voters, count := r.getOtherVoters(), 0
 	for site := range voters.All() {
-		if r.peers[site].header.isBusy {
-			busyCount++
+		if predicate(&r.peers[site].header) {
+			count++
 		}
 	}
-	return r.learner.isActive || 2*busyCount < voters.Count()
+	return 2*count >= voters.Count()
 }
 
 // hasLateDelegate reports whether this site's delegate is far slower than its other peers, which explains late attempts and a lag.

@@ -22,7 +22,8 @@ const (
 	ReturnNone ReturnState = iota
 	// ReturnPending means that there is one, and ReturnSaturated does not apply.
 	ReturnPending
-	// ReturnSaturated means that one is far behind, and limited by its processor.
+	// ReturnSaturated means that one is far behind, and limited by its processor, as half of the other voters are.
+	// The voter that serves its clients meanwhile is often overloaded alone.
 	ReturnSaturated
 )
 
@@ -31,7 +32,7 @@ func (r *Replica) GetReturnState() (state ReturnState) {
 	for site := range (r.getOtherSites() &^ r.getOtherVoters()).All() {
 		switch h := &r.peers[site].header; {
 		case h.isBelowTruncationPosition || r.now.Monotonic >= r.links.returnDeadlines[site] || r.now.Monotonic-r.links.lastConnectedAt[site] > minReturnAbsence:
-		case h.isSaturated() && r.isFarBehind(h):
+		case h.isSaturated() && r.isFarBehind(h) && r.holdsForHalfOfVoters((*header).isOverloaded):
 			return ReturnSaturated
 		default:
 			state = ReturnPending
@@ -41,6 +42,8 @@ func (r *Replica) GetReturnState() (state ReturnState) {
 }
 
 func (h *header) isSaturated() bool { return h.stepDelay > MaxLinkDelay }
+
+func (h *header) isOverloaded() bool { return h.isSaturated() || h.slotRate > 0 }
 
 // isReceivingBacklog reports whether the data of source is old because this replica, which is no voter, catches up.
 func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {
