@@ -23,3 +23,25 @@ On real processes, the crashed site's round trips were a tenth shorter, so that 
 
 **A request timeout from the measured round** was considered and not built. The other timeouts already derive from the round. This one would have to exceed the documented 4 s exactly where it helps,
 and clients choose their own timeouts, and the moment at which they read after a lost reply, from that figure.
+
+## A shorter failover, and a timeout from the round
+
+The paragraphs above were wrong twice. The replica's 2.5 s left half a second of the command's deadline unused, and the recovery had an avoidable wait.
+Under `leader`, the survivors' closes kept the stable position moving, so no stall started the seal. It began only once the next epoch had dropped the leader, two round trips later.
+
+An epoch that needs a failed voter is now sealed at once. The request timeout is nine rounds, from 2.5 to 3 s, so ring7 keeps 2.5 s.
+In the simulator, the slowest command after the leader's crash at 600 ms fell from 3.0 to 3.85 s, without any timeout, to 2.9 s. Seeds of eight with a failed command:
+
+| Fault | 300 ms | 500 ms | 600 ms |
+| --- | --- | --- | --- |
+| A crash under `auto` or `leader` | 0 | 0 | 0 |
+| Under `leaderless` | 0 | 0 | 3, one command each |
+| With 1% loss, under `auto` | 0 | 0 | 3 |
+| Under `leader` | 0 | 4 | 2 |
+| Under `leaderless` | 0 | 8 | 8 |
+| The onset of 1% loss, under `auto` | 0 | 0 | 4 |
+
+The rows with loss are from a version that also sealed a split vote at once. That started an epoch at the onset of loss, and gained nothing without loss, so it was removed.
+
+Without a timeout, the rows with loss take up to 3.3 s under `auto` and 5.3 s under `leaderless`. No timeout within the promised 4 s covers the latter.
+`TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere` is an ordinary test now. The seeds of the tests with loss happen to pass, but others fail, so those remain known issues.

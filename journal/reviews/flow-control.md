@@ -86,3 +86,14 @@ ONETRIP_STRICT=1 make simulation SIMULATION_FLAGS='-run BulkLoadOfOneSlot -seed-
 | `615ddc35`, `TestRule8ReadInBatchFollowsItsPredecessor` | Stricter. It keeps the earlier case, and catches its mutant |
 | `615ddc35`, the mutation of `limitLowerEnd` | Acceptable. No test changed, and the unit test catches the mutant by the rule's own invariant, with a lower end 62 s too late. But the mutation no longer shows that a client needs this limit. I did not verify that rule S8 is what masks it |
 | `68f15b49`, `step_limit.txt` | Sound. The case of 1,000 colliding keys now ends within the limit, after 821,072 steps and 2.2 ms. That is 2.7 ns a step, against 3.9 for a plain loop, so it is not undercharged. 4,000 keys reach the limit in 5.2 ms. The added case covers the new charge of `GetField`: without its reads it takes 452,076 steps. The bounds on time and heap are unchanged |
+
+## The regressions' causes
+
+| Regression | Cause | Fix | Result, simulated |
+| --- | --- | --- | --- |
+| A bulk load after a stall | Not pacing, as both reviews assumed: no replica refused the pipeline. One command that had waited out the stall was refused a second after its dispatch. That started a throttle with 100 credits on an idle partition | A refusal of a command from before the throttle dates from its dispatch | 0 of 60 seeds fail, from 2 of 30 |
+| A learner beside a hot show | A backlog counted as a stall, and near saturation backlogs differ far more than speeds do. The higher threshold applied only while a peer paced | That threshold is deleted. A backlog counts only while most other voters are half idle, and so could take the site's clients | 0 of 20 seeds fail. At the earlier rate of one in fifty that proves little, but the trigger can no longer hold |
+| Long writes to another node | No table had their sizes | A write of one key is charged the size that the node recorded when it forwarded the value, or a read of it | 32 in flight, from 64 and 1,036. A value that the node has never seen, or a write under a token, is still bounded only by the credits |
+| 40,000 `EXPIRE`s | The credits covered 82 ms of execution, less than a round trip, so the replicas idled between windows | They cover 200 ms | 1.62 to 1.67 s, from 2.30. `SET`s take 1.23 to 1.28 s. The rest is the growth from 64 credits |
+
+Admission counts a measured command's first unit twice. Correcting that gained at most 3% on the `EXPIRE`s, and was not kept.
