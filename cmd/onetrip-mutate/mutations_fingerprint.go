@@ -3,10 +3,10 @@ package main
 // fingerprintMutations breaks each rule that keeps the row table from hiding a row or returning a stale one.
 var fingerprintMutations = []mutation{
 	{"row table: an absent key removes another's fingerprint", "storage/rowtable/table.go",
-		"write.IsOverwrite || isStored(write.Key)", "true",
+		"write.ReplacedSize > 0", "true",
 		"storage/rowtable.TestCollidingKeyNeverHidesAnEvictedRow"},
 	{"row table: a key that is not loaded removes another's fingerprint", "storage/rowtable/table.go",
-		"t.hasAllKeys.Load() && (write.IsOverwrite", "(write.IsOverwrite",
+		"if !t.hasAllKeys.Load() {", "if false {",
 		"storage/rowtable.TestCollidingKeyNeverHidesAnEvictedRow"},
 	{"row table: a snapshot's filter lacks the keys of its changes", "storage/store/loader.go",
 		"; !write.IsDeleted {", "; write.IsDeleted {",
@@ -26,10 +26,4 @@ var fingerprintMutations = []mutation{
 	{"row table: a comparison misses a lost row", "storage/rowtable/comparison.go",
 		"return !exists || !t.isKnownAbsentLocked(hash)", "return true",
 		"storage/store.TestSnapshotFindsRowsThatDifferInTheRowTable"},
-	{"store: a merge of a snapshot's changes keeps the oldest", "storage/store/loader_merge.go",
-		"first.key) <= 0", "first.key) < 0",
-		"storage/store.TestChangesOfLongTransferLeaveFewSublevels"},
-	{"store: a read of a long row ignores the runs", "storage/store/lookup.go",
-		"findInRuns(g.getRuns(nil), rowKey)", "findInRuns(nil, rowKey)",
-		"storage/store.TestReadOfLongRowPrefersTheRuns"},
 }

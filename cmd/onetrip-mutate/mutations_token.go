@@ -57,7 +57,7 @@ var tokenMutations = []mutation{
 		"changed == nil && !l.isDeleted[row.Key]", "changed == nil",
 		"storage/statemachine.TestTokensMatchModelAcrossCrashesAndTransfers"},
 	{"token table: a file is deleted before its removal is durable", "storage/store/tokens.go",
-		"s.pebbleStore.Flush()\n", "defer s.pebbleStore.Flush()\n",
+		"s.fileStore.Flush()\n", "defer s.fileStore.Flush()\n",
 		"storage/statemachine.TestCrashWhileTokenFileIsDeleted"},
 	{"token table: a lookup ignores the evicted entries", "storage/tokentable/index.go",
 		"case len(s.file.lastEntries) == 0:", "case true:",

@@ -131,7 +131,7 @@ type Watch struct{ Key, Reply []byte }
 type State interface {
 	// Get returns a value that stays valid until the function that was given the State returns.
 	Get(storageKey []byte) ([]byte, bool)
-	// Set copies storageKey and value.
+	// Set copies storageKey and value. A row of the expiry index must be absent.
 	Set(storageKey, value []byte)
 	Delete(storageKey []byte)
 	// AddKeyCount adjusts the number of client keys.

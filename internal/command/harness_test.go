@@ -66,6 +66,9 @@ func (s *guardedState) Get(storageKey []byte) ([]byte, bool) {
 
 func (s *guardedState) Set(storageKey, value []byte) {
 	s.checkDeclared(storageKey)
+	if _, isStored := s.State.Get(storageKey); isStored && storageKey[0] == rowformat.IndexPrefix {
+		s.t.Fatalf("Execute overwrote the index row %q", storageKey)
+	}
 	s.State.Set(storageKey, value)
 }
 

@@ -25,6 +25,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -101,7 +102,7 @@ func TestCoordinatorWithBlockedSweepIsReplaced(t *testing.T) {
 	// Once the expiry index is flushed, the sweep reads it from a table. That read never returns.
 	var isBlocked atomic.Bool
 	disk.FailReads(func(operation errorfs.Op) bool {
-		if strings.HasSuffix(operation.Path, ".sst") && bytes.Contains(debug.Stack(), []byte("runSweeper")) {
+		if strings.Contains(operation.Path, sortedrun.FilePrefix) && bytes.Contains(debug.Stack(), []byte("runSweeper")) {
 			isBlocked.Store(true)
 			<-t.Context().Done()
 		}

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,12 +57,6 @@ func writeClockFileOfUnknownVersion(d *deployment, directory string) {
 	testutil.RequireNoError(d.t, diskfile.Write(vfs.Default, filepath.Join(directory, "clock"), formats.New("later clock file", unknownVersion, unknownVersion), func(*codec.Coder) {}))
 }
 
-func raisePebbleVersion(d *deployment, directory string) {
-	markers, err := filepath.Glob(filepath.Join(directory, "partition-0/generation-*/marker.format-version.*"))
-	testutil.RequireNoError(d.t, err)
-	testutil.RequireNoError(d.t, os.Rename(markers[0], fmt.Sprintf("%s.%03d", strings.TrimSuffix(markers[0], filepath.Ext(markers[0])), unknownVersion)))
-}
-
 func raiseCheckpointVersion(d *deployment, directory string) {
 	rows, header, err := store.Open(filepath.Join(directory, "partition-0"), store.Options{})
 	testutil.RequireNoError(d.t, err)
@@ -92,7 +85,6 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 		"MANIFEST has version 99":                  raiseFileVersion("wal/MANIFEST"),
 		"membership has version 99":                raiseFileVersion("membership"),
 		"STATE has version 99":                     raiseFileVersion("partition-0/STATE"),
-		"Pebble format version 99":                 raisePebbleVersion,
 		"checkpoint header has format version 99":  raiseCheckpointVersion,
 		"replica log record has format version 99": appendRecordOfUnknownVersion,
 	} {

@@ -20,7 +20,7 @@ import (
 // The patterns of a node's files, relative to its data directory.
 const (
 	logSegments = "wal/*.segment"
-	storeTables = "partition-0/generation-*/*.sst"
+	storeTables = "partition-0/generation-*/rows-*"
 )
 
 func (c *testCluster) waitForFiles(site, pattern string) (paths []string) {

@@ -24,7 +24,7 @@ var (
 	LogRecord          = New("replica log record", 2, 5)
 	LogManifest        = New("log manifest", 1, 1)
 	LogIdentity        = New("log identity", 1, 1)
-	StoreState         = New("store state", 1, 1)
+	StoreState         = New("store state", 1, 2)
 	DamageMarker       = New("damage marker", 1, 1)
 	TokenManifest      = New("token manifest", 1, 1)
 	CheckpointHeader   = New("checkpoint header", 2, 2)

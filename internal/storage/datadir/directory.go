@@ -234,6 +234,5 @@ func (d *Directory) checkLayout(expected string) error {
 // Close follows the closing of all machines.
 func (d *Directory) Close() error {
 	err := d.Log.Close()
-	d.Cache.Close()
 	return errors.Join(err, d.lock.Close())
 }

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 func TestFingerprintSetMatchesMultiset(t *testing.T) {
@@ -55,7 +57,7 @@ func TestCollidingKeyNeverHidesAnEvictedRow(t *testing.T) {
 	writeColliding := func(description string, write Write, wasStored bool) {
 		t.Helper()
 		write.Key = colliding
-		table.Apply([]Write{write}, func(string) bool { return wasStored })
+		table.Apply([]Write{write}, func(string) uint32 { return codec.SelectFlag(wasStored, UnknownSize) })
 		if _, _, isKnown := table.Get(nil, []byte(evicted)); isKnown {
 			t.Fatalf("the evicted row is reported as absent after %s", description)
 		}

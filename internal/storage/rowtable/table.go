@@ -7,6 +7,7 @@ package rowtable
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,9 +23,22 @@ type Write struct {
 	IsDeleted bool
 	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
 	IsOverwrite bool
+	// IsInsertion may be set if the store has no row of Key. It matters only for a key that the table does not hold.
+	IsInsertion bool
+	// ReplacedSize is set by Apply: to 0 if the store had no row of Key, and otherwise to its MeasureRow or to UnknownSize.
+	ReplacedSize uint32
 }
 
-// Table has one writer at a time. Get, ResolveRows, IsComplete, HasEvicted, GetLiveSize and the methods in comparison.go may
+// UnknownSize is the size of a row that may exist.
+const UnknownSize uint32 = math.MaxUint32
+
+// MeasureRow returns about the bytes of a row on disk, which is not 0.
+func MeasureRow(keySize, valueSize int) uint32 {
+	const headerSize = 3
+	return uint32(headerSize + keySize + valueSize)
+}
+
+// Table has one writer at a time. Get, ResolveRows, IsComplete, GetLiveSize and the methods in comparison.go may
 // run concurrently with it; every other method is the writer's.
 //
 // The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
@@ -42,7 +56,6 @@ type Table struct {
 
 	limitBytes, fingerprintLimitBytes int64
 	hasDroppedKeys                    bool
-	hasEvicted                        atomic.Bool
 	liveSize                          atomic.Int64
 	arena                             arena
 }
@@ -87,9 +100,6 @@ func (t *Table) isKnownAbsentLocked(hash keyHash) bool {
 // IsComplete reports whether the table holds every row, as of the last change.
 func (t *Table) IsComplete() bool { return t.isComplete.Load() }
 
-// HasEvicted reports whether a row was evicted since New or Clear.
-func (t *Table) HasEvicted() bool { return t.hasEvicted.Load() }
-
 // HasDroppedKeys reports whether the fingerprints outgrew their limit since New or Clear. The table is then only a cache.
 func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
 
@@ -106,22 +116,26 @@ func (t *Table) addFingerprint(hash keyHash) {
 		t.dropKeys()
 	}
 	if !t.hasDroppedKeys {
-		t.hasEvicted.Store(true)
 		t.evicted.addHash(hash, &t.mutex)
 	}
 }
 
 // removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
 // another key's, unless the store has this key and the table has seen all of them.
-func (t *Table) removeFingerprint(hash keyHash, write *Write, isStored func(key string) bool) {
-	if t.hasAllKeys.Load() && (write.IsOverwrite || isStored(write.Key)) {
+func (t *Table) removeFingerprint(hash keyHash, write *Write, measureStored func(key string) uint32) {
+	if !t.hasAllKeys.Load() {
+		return
+	}
+	if !write.IsOverwrite {
+		write.ReplacedSize = measureStored(write.Key)
+	}
+	if write.ReplacedSize > 0 {
 		t.evicted.removeHash(hash, &t.mutex)
 	}
 }
 
 func (t *Table) dropKeys() {
 	t.hasDroppedKeys = true
-	t.hasEvicted.Store(true)
 	t.hasAllKeys.Store(false)
 	t.SetFilter(nil)
 	t.evicted.clearHashes(&t.mutex)
@@ -149,23 +163,23 @@ func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
 }
 
 // Apply applies writes, which have distinct keys, and retains none of their memory. A row that is larger than a
-// segment is evicted at once. isStored reports whether the store had a key before these writes. It is
+// segment is evicted at once. measureStored returns the ReplacedSize of a key. It is
 // called only for a key that matches the fingerprint of an evicted one.
-func (t *Table) Apply(writes []Write, isStored func(key string) bool) {
-	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, isStored) })
+func (t *Table) Apply(writes []Write, measureStored func(key string) uint32) {
+	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, measureStored) })
 }
 
 // CacheRows adds current rows of the store, and may evict others.
-func (t *Table) CacheRows(rows []Write) { t.Apply(rows, isAlwaysStored) }
+func (t *Table) CacheRows(rows []Write) { t.Apply(rows, getUnknownSize) }
 
-func isAlwaysStored(string) bool { return true }
+func getUnknownSize(string) uint32 { return UnknownSize }
 
 // LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
 func (t *Table) LoadRows(rows []Write) {
 	t.visitWrites(rows, func(hash keyHash, write *Write) {
 		if !t.arena.hasEvictedSegment {
-			t.applyWrite(hash, write, isAlwaysStored)
-		} else if _, _, r := t.findRow(hash, write.getKey()); r == nil {
+			t.applyWrite(hash, write, getUnknownSize)
+		} else if _, _, r := t.findRow(hash, write.GetKey()); r == nil {
 			t.addFingerprint(hash)
 		}
 	})
@@ -176,7 +190,7 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 	var hashes [prefetchCount]keyHash
 	for group := range slices.Chunk(writes, prefetchCount) {
 		for offset := range group {
-			hashes[offset] = t.hashKey(group[offset].getKey())
+			hashes[offset] = t.hashKey(group[offset].GetKey())
 		}
 		t.prefetchRows(hashes[:len(group)], rowHeaderSize+len(group[0].Key))
 		for offset := range group {
@@ -190,11 +204,16 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 	t.publishStatistics()
 }
 
-// getKey returns a slice that must not be modified.
-func (w *Write) getKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), len(w.Key)) }
+// GetKey returns Key as a slice that must not be modified.
+func (w *Write) GetKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), len(w.Key)) }
 
-func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string) bool) {
-	p, slotIndex, previous := t.findRow(hash, write.getKey())
+func (t *Table) applyWrite(hash keyHash, write *Write, measureStored func(key string) uint32) {
+	p, slotIndex, previous := t.findRow(hash, write.GetKey())
+	if previous != nil {
+		write.ReplacedSize = MeasureRow(len(write.Key), previous.getValueSize())
+	} else if write.ReplacedSize = UnknownSize; t.isKnownAbsentLocked(hash) { // The writer needs no mutex to read.
+		write.ReplacedSize = 0
+	}
 	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
 	isEvicted := !write.IsDeleted && !isResident
 	hadFingerprint := previous == nil && t.evicted.containsHash(hash)
@@ -202,7 +221,7 @@ func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string)
 		t.addFingerprint(hash)
 	}
 	if hadFingerprint {
-		t.removeFingerprint(hash, write, isStored)
+		t.removeFingerprint(hash, write, measureStored)
 	}
 	if previous != nil && !isResident {
 		t.removeRow(p, slotIndex)
@@ -217,7 +236,7 @@ func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Wri
 		t.mutex.Unlock()
 		return true
 	}
-	address, isAppended := t.appendRow(write.getKey(), write.Value)
+	address, isAppended := t.appendRow(write.GetKey(), write.Value)
 	if !isAppended {
 		return false
 	}
@@ -255,7 +274,6 @@ func (t *Table) Clear() {
 	t.index, t.segments = empty, nil
 	t.mutex.Unlock()
 	t.arena, t.hasDroppedKeys = arena{}, false
-	t.hasEvicted.Store(false)
 	t.publishStatistics()
 	go func() {
 		for _, m := range mappings {

@@ -17,7 +17,7 @@ func newCompleteTable(t testing.TB, limitBytes int64) *Table {
 	return table
 }
 
-func applyWrites(table *Table, writes []Write) { table.Apply(writes, isAlwaysStored) }
+func applyWrites(table *Table, writes []Write) { table.Apply(writes, getUnknownSize) }
 
 func formatValue(key string, size int) []byte { return bytes.Repeat([]byte(key+","), size)[:size] }
 
@@ -55,17 +55,24 @@ func TestTableMatchesMap(t *testing.T) {
 		t.Run(fmt.Sprint(testCase.limitBytes), func(t *testing.T) {
 			table, model, random := newCompleteTable(t, testCase.limitBytes), map[string][]byte{}, rand.New(rand.NewPCG(1, 1))
 			for range 3000 {
-				writes, wasStored := make([]Write, 1+random.IntN(100)), map[string]bool{}
+				writes, storedSizes := make([]Write, 1+random.IntN(100)), map[string]uint32{}
 				firstIndex := random.IntN(keyCount)
 				for index := range writes {
 					key := strconv.Itoa((firstIndex + index*271) % keyCount)
 					writes[index] = Write{Key: key, Value: formatValue(key, random.IntN(200)), IsDeleted: random.IntN(4) == 0}
-					_, wasStored[key] = model[key]
+					if value, isStored := model[key]; isStored {
+						storedSizes[key] = MeasureRow(len(key), len(value))
+					}
 					if model[key] = writes[index].Value; writes[index].IsDeleted {
 						delete(model, key)
 					}
 				}
-				table.Apply(writes, func(key string) bool { return wasStored[key] })
+				table.Apply(writes, func(key string) uint32 { return storedSizes[key] })
+				for _, write := range writes {
+					if write.ReplacedSize != storedSizes[write.Key] && (write.ReplacedSize != UnknownSize || table.hasAllKeys.Load()) {
+						t.Fatalf("%s has the ReplacedSize %d, expected %d", write.Key, write.ReplacedSize, storedSizes[write.Key])
+					}
+				}
 				for _, key := range []string{writes[0].Key, strconv.Itoa(random.IntN(keyCount)), strconv.Itoa(random.IntN(keyCount))} {
 					expected, isExpected := model[key]
 					value, exists, isKnown := table.Get(nil, []byte(key))

@@ -88,7 +88,10 @@ func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []s
 		if c.data != nil {
 			keys.Write(c.getKey())
 			key := keys.String()[keys.Len()-int(c.keyLength):]
-			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists, IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue()})
+			writes = append(writes, store.Write{
+				Key: key, Value: buildValue(c, key), IsDeleted: !c.exists,
+				IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue(), IsInsertion: c.exists && key[0] == rowformat.IndexPrefix,
+			})
 		}
 	}
 	return store.SortWrites(writes)

@@ -67,7 +67,7 @@ func BenchmarkSweepOverTombstones(b *testing.B) {
 }
 
 // BenchmarkSeatMap reads 5,000 keys, half of which exist, with an empty overlay. With -load.cache=1
-// they come from Pebble.
+// they come from disk.
 func BenchmarkSeatMap(b *testing.B) {
 	d := openLoadMachine(b, b.TempDir())
 	line := []string{"STALEGET"}

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -32,9 +33,9 @@ func TestOnlyErrorsOfTheLocalDiskAreStagingErrors(t *testing.T) {
 			t.Errorf("the %s stream gives the error %v, expected one other than ErrStaging", name, err)
 		}
 	}
-	for _, fileName := range []string{"MANIFEST", "loaded-"} {
+	for _, fileName := range []string{"generation-", sortedrun.FilePrefix} {
 		disk.SetHook(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, fileName) {
+			if (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpMkdirAll) && strings.Contains(operation.Path, fileName) {
 				return syscall.ENOSPC
 			}
 			return nil

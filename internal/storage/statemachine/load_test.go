@@ -83,7 +83,6 @@ func (g *loadGenerator) appendTick(operations []command.Operation) []command.Ope
 
 func openLoadMachine(b *testing.B, directory string) *driver {
 	cache := store.NewCache(*loadCacheMiB << 20)
-	defer cache.Close()
 	m, checkpoint, err := Open(directory, Options{Cache: cache})
 	testutil.RequireNoError(b, err)
 	d := newDriver(b, m)

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -80,7 +81,6 @@ func (s *hookedStore) Apply(writes []store.Write, header []byte) {
 
 func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) {
 	cache := store.NewCache(limits.cacheBytes)
-	defer cache.Close()
 	rows, _, err := store.OpenWithTokens(t.TempDir(), store.Options{Cache: cache})
 	testutil.RequireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
@@ -131,7 +131,7 @@ func (d *driver) countOverlayRows() int {
 
 func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
 	d, hooked := newHookedDriver(t, largeLimits)
-	hooked.beforeGet = func() { t.Error("the partition loop read Pebble") }
+	hooked.beforeGet = func() { t.Error("the partition loop read the disk") }
 	for index := range 3 {
 		for _, line := range []string{"INCR stock", fmt.Sprintf("ONCE token%d INCR sold", index)} {
 			d.Prefetch(compileLine(t, line).Payload)
@@ -277,12 +277,11 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	d.requireReply("SET other 1", "OK")
 	d.Checkpoint(d.position, nil)
 	testutil.RequireNoError(t, m.Close())
-	table := disk.ListFiles(t, disk.ListFiles(t, testDirectory, "generation")[0], ".sst")[0]
+	table := disk.ListFiles(t, disk.ListFiles(t, testDirectory, "generation")[0], sortedrun.FilePrefix)[0]
 	disk.FlipBit(t, table, bytes.Index(disk.ReadFile(t, table), []byte(value)))
 
 	outcomes := make(chan error, 2)
 	cache := store.NewCache(1) // no warm-up
-	defer cache.Close()
 	m, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, OnFailure: func(err error) { outcomes <- err }})
 	testutil.RequireNoError(t, err)
 	payload := compileLine(t, "GET seat").Payload

@@ -114,7 +114,6 @@ var (
 func openMachine(t rapid.TB, disk *disktest.Disk, limits memoryLimits) (*Machine, Checkpoint) {
 	t.Helper()
 	cache := store.NewCache(limits.cacheBytes)
-	defer cache.Close()
 	m, checkpoint, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, RowCacheBytes: limits.rowCacheBytes})
 	testutil.RequireNoError(t, err)
 	return m, checkpoint

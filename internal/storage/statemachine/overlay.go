@@ -40,7 +40,7 @@ type row struct {
 
 func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
 
-// overlay holds the writes that are newer than the store's rows, and caches the rows that it had to read from Pebble.
+// overlay holds the writes that are newer than the store's rows, and caches the rows that it had to read from disk.
 //
 // Invariants:
 //  1. A key outside the expiry index that the journal lacks has its latest value in the store.

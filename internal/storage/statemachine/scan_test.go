@@ -14,11 +14,13 @@ func TestScanPageEndsAmongManyDeletedKeys(t *testing.T) {
 	for index := range keyCount {
 		d.executeOperation(compileLine(t, fmt.Sprintf("SET seat%d 1", index)))
 	}
+	d.Checkpoint(d.position, nil)
+	flushAndWait(d.Machine)
 	for index := remainingCount; index < keyCount; index++ {
 		d.executeOperation(compileLine(t, fmt.Sprintf("DEL seat%d", index)))
 	}
 	d.Checkpoint(d.position, nil)
-	for _, location := range []string{"runs", "Pebble"} {
+	for _, location := range []string{"memory", "files"} {
 		pageCount, foundCount := 0, 0
 		for cursor := ""; cursor != "0"; pageCount++ {
 			reply, _ := d.Read(order.NewInstant(d.position.Timestamp), compileLine(t, "SCAN 0"+cursor+" COUNT 1000").Payload)

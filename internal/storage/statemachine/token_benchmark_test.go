@@ -20,7 +20,6 @@ func BenchmarkTokenStorage(b *testing.B) {
 		for _, isTimeBounded := range []bool{false, true} {
 			b.Run(fmt.Sprintf("cache=%dMiB/table=%t", cacheBytes>>20, isTimeBounded), func(b *testing.B) {
 				cache := store.NewCache(cacheBytes)
-				defer cache.Close()
 				m, _, err := Open(b.TempDir(), Options{Cache: cache})
 				testutil.RequireNoError(b, err)
 				measureTokenStorage(b, newDriver(b, m), isTimeBounded)

@@ -48,7 +48,7 @@ func waitUntilWarm(t *testing.T, s Store) {
 
 func TestAbsentRowsNeedNoDiskAfterEvictionAndRestart(t *testing.T) {
 	disk := disktest.New(1)
-	s := openCachedStore(t, disk, testDirectory, newTestCache(t, evictingCacheBytes))
+	s := openCachedStore(t, disk, testDirectory, NewCache(evictingCacheBytes))
 	writes := buildEvictingWrites(0, evictingRowCount)
 	s.Apply(writes, nil)
 	requireOnlyStoredKeysUnknown(t, s, "the eviction")
@@ -56,7 +56,7 @@ func TestAbsentRowsNeedNoDiskAfterEvictionAndRestart(t *testing.T) {
 		t.Fatalf("the insertions read %d rows from disk", count)
 	}
 	s.Flush()
-	s = openCachedStore(t, disk.Clone(0), testDirectory, newTestCache(t, evictingCacheBytes))
+	s = openCachedStore(t, disk.Clone(0), testDirectory, NewCache(evictingCacheBytes))
 	waitUntilWarm(t, s)
 	requireOnlyStoredKeysUnknown(t, s, "the restart")
 	for index := range writes {
@@ -68,7 +68,7 @@ func TestAbsentRowsNeedNoDiskAfterEvictionAndRestart(t *testing.T) {
 }
 
 func TestAbsentRowsNeedNoDiskFromTheInstallationOn(t *testing.T) {
-	s := openCachedStore(t, disktest.New(1), testDirectory, newTestCache(t, evictingCacheBytes))
+	s := openCachedStore(t, disktest.New(1), testDirectory, NewCache(evictingCacheBytes))
 	loader, err := s.NewLoader()
 	testutil.RequireNoError(t, err)
 	for _, write := range buildEvictingWrites(0, evictingRowCount-100) {
@@ -91,7 +91,7 @@ func TestAbsentRowsNeedNoDiskFromTheInstallationOn(t *testing.T) {
 func TestIndexRowsTakeNoMemory(t *testing.T) {
 	disk := disktest.New(1)
 	for range 2 {
-		s, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: newTestCache(t, evictingCacheBytes), IndexPrefix: 'r'})
+		s, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: NewCache(evictingCacheBytes), IndexPrefix: 'r'})
 		testutil.RequireNoError(t, err)
 		s.Apply(append(buildEvictingWrites(0, evictingRowCount), Write{Key: "seat"}), nil)
 		testutil.WaitUntil(t, "the store is resident", s.IsResident)

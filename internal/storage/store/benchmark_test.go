@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -116,7 +117,6 @@ func (r *bookingRows) listMisses(s Store, batch int) (keys []string) {
 // row table, reads from disk, flushes and compactions. Use -benchtime=1x and the -booking flags.
 func BenchmarkBooking(b *testing.B) {
 	cache := NewCache(*bookingCacheMiB << 20)
-	defer cache.Close()
 	s, _, err := Open(b.TempDir(), Options{Cache: cache, IndexPrefix: indexPrefix})
 	testutil.RequireNoError(b, err)
 	var rows bookingRows
@@ -149,6 +149,6 @@ func BenchmarkBooking(b *testing.B) {
 	commandCount := float64(batchCount * commandsPerBatch)
 	b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU-generatorTime).Microseconds())/commandCount, "cpu-µs/write")
 	b.ReportMetric(float64(missCount)/commandCount, "misses/write")
-	b.ReportMetric(float64(s.(*pebbleStore).current.database.Metrics().DiskSpaceUsage()>>20), "disk-MiB")
+	b.ReportMetric(float64(sortedrun.MeasureLayers(s.(*fileStore).current.getView().getFileLayers()...).FileBytes>>20), "disk-MiB")
 	testutil.RequireNoError(b, s.Close())
 }

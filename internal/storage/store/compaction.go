@@ -1,181 +1,203 @@
 package store
 
 import (
-	"context"
+	"errors"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-)
-
-// While no row has been evicted from the table, point reads do not depend on the depth of level 0.
-// Compactions are then deferred, so that each rewrite of a row below it absorbs many flushes.
-const (
-	// maxDeferredSublevels bounds the tables that a scan merges.
-	maxDeferredSublevels = 64
-	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
-	deferrableBytes = 512 << 20
-	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction. Pebble picks no
-	// shallower level 0 by itself, because its own picks precede a manual compaction, and would starve that under load.
-	eagerSublevels = 32
-	// maxSublevels is the depth at which writes wait for a compaction.
-	maxSublevels = 4 * maxDeferredSublevels
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 const (
-	// yieldInterval bounds the yields of a compaction, since each can wake a thread.
+	// Consecutive layers are merged once they are mergeFanIn times as large as the largest of them. A row is
+	// therefore rewritten once for each such factor by which its layer grows.
+	mergeFanIn = 10
+	// A layer counts as at least minLayerBytes, which bounds the number of small ones.
+	minLayerBytes = 256 << 10
+	// minReclaimedBytes is the size of the smallest store that is merged for its garbage.
+	minReclaimedBytes = 128 << 20
+	// maxGarbageDebt bounds the initial rate of such a merge, for which no write waits.
+	maxGarbageDebt = 2
+	// A merge gains debtPerFlushedInput while as many bytes are flushed as it has as input.
+	debtPerFlushedInput = 2
+	// A merge pauses, yields or ends after each step. It counts each row as rowStepBytes besides its content.
+	mergeStepBytes, rowStepBytes = 128 << 10, 64
+	// yieldInterval bounds the yields of a merge, since each can wake a thread.
 	yieldInterval = 500 * time.Microsecond
-	// The next computeGarbageDebt is delayed by garbageDelayFactor times the duration of the last, up to maxGarbageDelay.
-	garbageDelayFactor, maxGarbageDelay = 50, 2 * time.Second
 )
 
-// compactionScheduler grants one compaction at a time to one database, and paces it. It is its own grant handle.
-type compactionScheduler struct {
-	store    *pebbleStore
-	spans    spanSet
-	requests chan struct{}
-	finished chan struct{}
-	stop     chan struct{}
-	worker   sync.WaitGroup
-	// isReclaiming is set during a compaction of all levels.
-	isReclaiming atomic.Bool
-	// sample, unless it is nil, made no compaction due. Compactions add no garbage, so it serves until the next ingestion.
-	sample atomic.Pointer[garbageSample]
+var errMergeCancelled = errors.New("the merge was cancelled")
 
-	writePacer, deletionPacer pacer
-	writtenBytes              uint64 // by the running compaction
-	yieldTime                 time.Time
+// mergeSet describes the running merges of a generation, which have disjoint inputs. It needs stateMutex.
+type mergeSet struct {
+	// reservedLayers are the inputs and outputs of the merges, and the placeholder of a loader's rows.
+	reservedLayers []*sortedrun.Layer
+	runningCount   int
+	// err is that of a merge in a generation that STATE does not name. No further merge starts.
+	err          error
+	flushedBytes atomic.Int64
 }
 
-func newCompactionScheduler(s *pebbleStore) *compactionScheduler {
-	c := &compactionScheduler{store: s, requests: make(chan struct{}, 1), finished: make(chan struct{}, 1), stop: make(chan struct{})}
-	c.writePacer.stop, c.deletionPacer.stop = c.stop, c.stop
-	return c
+func (m *mergeSet) isReserved(layer *sortedrun.Layer) bool {
+	return slices.Contains(m.reservedLayers, layer)
 }
 
-// startWorker follows pebble.Open, and precedes the first write.
-func (c *compactionScheduler) startWorker(g *generation) {
-	c.spans.restoreSpans(c.listTables(g.database))
-	c.worker.Go(func() { c.runWorker(g) })
+func (m *mergeSet) replaceReservation(previous, next []*sortedrun.Layer) {
+	m.reservedLayers = append(slices.DeleteFunc(m.reservedLayers, func(layer *sortedrun.Layer) bool { return slices.Contains(previous, layer) }), next...)
 }
 
-func (c *compactionScheduler) runWorker(g *generation) {
-	database := g.database
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	var garbageDebt compactionDebt // constant during a compaction of all levels
-	var nextGarbageTime time.Time
-	for isCompacting := false; ; {
-		isReclaiming := c.isReclaiming.Load()
-		levels := c.listTables(database)
-		var garbageChecks <-chan time.Time
-		switch checkTime := time.Now(); {
-		case isReclaiming:
-		case checkTime.Before(nextGarbageTime):
-			garbageDebt, garbageChecks = 0, time.After(nextGarbageTime.Sub(checkTime))
-		default:
-			garbageDebt = c.computeGarbageDebt(database, slices.Concat(levels...))
-			nextGarbageTime = checkTime.Add(min(garbageDelayFactor*time.Since(checkTime), maxGarbageDelay))
-		}
-		level0Debt, lowerDebt := c.computeDebts(database)
-		debt := max(level0Debt, lowerDebt, garbageDebt)
-		c.writePacer.bytesPerSecond.Store(debt.computeRate())
-		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
-		if !isCompacting {
-			c.spans.splitSpans(levels[lastLevel])
-			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
-			if (garbageDebt >= 1 || level0Debt >= 1 && !isCompacting) && !isReclaiming && !c.isReclaiming.Swap(true) {
-				c.worker.Go(func() { c.reclaimGarbage(ctx, g) })
-			}
-		}
-		select {
-		case <-c.requests:
-		case <-garbageChecks:
-		case <-c.finished:
-			isCompacting = false
-		case <-c.stop:
-			return
+// selectMerge returns the index from which consecutive layers of these sizes are due to be merged, or else len(sizes).
+// All are due if they include the oldest, and half of their bytes are garbage.
+func selectMerge(sizes []sortedrun.Sizes, includesOldest bool) (startIndex int, debt compactionDebt) {
+	var fileBytes, garbageBytes, countedBytes, largestBytes int64
+	startIndex = len(sizes)
+	for index, size := range slices.Backward(sizes) {
+		fileBytes, garbageBytes = fileBytes+size.FileBytes, garbageBytes+size.GarbageBytes
+		countedBytes, largestBytes = countedBytes+max(size.FileBytes, minLayerBytes), max(largestBytes, size.FileBytes, minLayerBytes)
+		if countedBytes >= mergeFanIn*largestBytes {
+			startIndex = index
 		}
 	}
-}
-
-// reclaimGarbage requests manual compactions of all levels, because Pebble picks none for a level 0 below eagerSublevels.
-func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation) {
-	c.store.stopOnError(g.requestRewrites())
-	if err := g.database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
-		c.store.stopOnError(err)
+	if includesOldest && fileBytes >= minReclaimedBytes && 2*garbageBytes >= fileBytes {
+		return 0, min(compactionDebt(2*garbageBytes)/compactionDebt(fileBytes), maxGarbageDebt)
 	}
-	// The worker has not measured the garbage meanwhile. Without new tables, a check could only repeat this compaction.
-	if c.isReclaiming.Store(false); g.countSublevels() > 0 {
-		c.requestCheck()
-	}
+	return startIndex, 1
 }
 
-func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble.SSTableInfo) {
-	levels, err := database.SSTables()
-	c.store.stopOnError(err)
-	return levels
-}
-
-func (c *compactionScheduler) computeDebts(database *pebble.DB) (level0Debt, lowerDebt compactionDebt) {
-	levels := &database.Metrics().Levels
-	var lowerBytes int64
-	for level := 1; level <= lastLevel; level++ {
-		if lowerBytes += levels[level].TablesSize; level < lastLevel {
-			lowerDebt = max(lowerDebt, compactionDebt(levels[level].FillFactor))
+// startMergesLocked starts each due merge among the layers that are not reserved. It needs stateMutex.
+func (g *generation) startMergesLocked() {
+	layers := g.getView().getFileLayers()
+	for start := 0; start < len(layers) && g.merges.err == nil && !g.isStopped(); start++ {
+		var sizes []sortedrun.Sizes
+		for end := start; end < len(layers) && !g.merges.isReserved(layers[end]); end++ {
+			sizes = append(sizes, sortedrun.MeasureLayers(layers[end]))
 		}
+		if offset, debt := selectMerge(sizes, start == 0); offset < len(sizes) {
+			m := &merge{generation: g, layers: slices.Clone(layers[start+offset : start+len(sizes)]), includesOldest: start+offset == 0, initialDebt: debt}
+			g.merges.replaceReservation(nil, m.layers)
+			g.merges.runningCount++
+			g.workers.Go(m.runMerge)
+		}
+		start += len(sizes)
 	}
-	dueSublevels := maxDeferredSublevels
-	if c.store.table.HasEvicted() {
-		dueSublevels = eagerSublevels
-	}
-	// Spans come from the last level, so a level 0 that outgrew it would consist of tables that cross them.
-	dueBytes := max(lowerBytes/2, deferrableBytes)
-	return max(compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes)), lowerDebt
 }
 
-func (c *compactionScheduler) Register(int, pebble.DBForCompaction) {}
-
-func (c *compactionScheduler) Unregister() {
-	close(c.stop)
-	c.worker.Wait()
-}
-
-// TrySchedule leaves the decision to the worker, because the caller holds the mutex that Metrics needs.
-func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	c.requestCheck()
-	return false, nil
-}
-
-// UpdateGetAllowedWithoutPermission is called after each flush.
-func (c *compactionScheduler) UpdateGetAllowedWithoutPermission() { c.requestCheck() }
-
-func (c *compactionScheduler) requestCheck() {
+func (g *generation) isStopped() bool {
 	select {
-	case c.requests <- struct{}{}:
+	case <-g.stop:
+		return true
 	default:
+		return false
 	}
 }
 
-func (c *compactionScheduler) Started() { c.writtenBytes = 0 }
-func (c *compactionScheduler) Done()    { c.finished <- struct{}{} }
-
-// CumulativeStats is called by a compaction every 128 rows and after each table.
-func (c *compactionScheduler) CumulativeStats(statistics pebble.CompactionGrantHandleStats) {
-	if statistics.CumWriteBytes > c.writtenBytes { // an estimate, which may decrease
-		c.writePacer.waitForBytes(int64(statistics.CumWriteBytes - c.writtenBytes))
-		c.writtenBytes = statistics.CumWriteBytes
-	}
+func (g *generation) hasRunningMerge() bool {
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	return g.merges.runningCount > 0
 }
 
-// MeasureCPU is called throughout a compaction, by each of its goroutines. Yielding lets a partition loop that shares the
-// processor run before Go's preemption at 10 ms.
-func (c *compactionScheduler) MeasureCPU(kind pebble.CompactionGoroutineKind) {
-	if kind == pebble.CompactionGoroutinePrimary && time.Since(c.yieldTime) >= yieldInterval {
+// merge replaces consecutive layers in files by one. It commits each file of its output, together with the removal of
+// those keys from its inputs, so it needs little disk space and a restart loses little of its work.
+type merge struct {
+	generation *generation
+	// layers are the committed output, if any, and the rest of the inputs.
+	layers         []*sortedrun.Layer
+	includesOldest bool
+	initialDebt    compactionDebt
+
+	inputBytes, initialFlushedBytes int64
+	pacer                           pacer
+	yieldTime                       time.Time
+}
+
+func (m *merge) runMerge() {
+	err, g := m.writeOutput(), m.generation
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	if err != nil && !errors.Is(err, errMergeCancelled) {
+		if g.merges.err = err; g.store.state.generation == g.number {
+			g.store.stopOnError(err)
+		}
+	}
+	g.merges.replaceReservation(m.layers, nil)
+	g.merges.runningCount--
+	g.startMergesLocked()
+}
+
+func (m *merge) writeOutput() error {
+	g := m.generation
+	m.inputBytes, m.initialFlushedBytes, m.pacer.stop = sortedrun.MeasureLayers(m.layers...).FileBytes, g.merges.flushedBytes.Load(), g.stop
+	writer := g.files.NewWriter(!m.includesOldest)
+	defer writer.Close()
+	for inputs := m.layers; len(inputs) > 0; {
+		nextKey, err := m.writeFile(writer, inputs)
+		if err != nil {
+			return err
+		}
+		output, err := writer.GetLayer()
+		if err != nil {
+			return err
+		}
+		var remaining []*sortedrun.Layer
+		for index := 0; nextKey != nil && index < len(inputs); index++ {
+			remaining = append(remaining, inputs[index].OmitKeysBelow(nextKey))
+		}
+		inputs = slices.DeleteFunc(remaining, (*sortedrun.Layer).IsEmpty)
+		m.commitLayers(slices.DeleteFunc(append([]*sortedrun.Layer{output}, inputs...), (*sortedrun.Layer).IsEmpty))
+	}
+	return nil
+}
+
+// writeFile adds the first rows of inputs to writer, until that finishes a file. It returns the next key, or nil after the last.
+func (m *merge) writeFile(writer *sortedrun.FileWriter, inputs []*sortedrun.Layer) (nextKey []byte, err error) {
+	fileCount, stepBytes, writtenBytes := writer.GetFileCount(), 0, 0
+	merger := sortedrun.NewMerger(inputs, nil, nil)
+	for row := &merger.Row; err == nil && merger.Advance(); {
+		if writer.GetFileCount() > fileCount {
+			nextKey = slices.Clone(row.Key)
+			break
+		}
+		if m.includesOldest {
+			row.ReplacedSize = 0
+		}
+		if row.HasEffect() {
+			err, writtenBytes = writer.AddRow(row), writtenBytes+len(row.Key)+len(row.Value)
+		}
+		if stepBytes += rowStepBytes; stepBytes+writtenBytes >= mergeStepBytes && err == nil {
+			err, stepBytes, writtenBytes = m.finishStep(writtenBytes), 0, 0
+		}
+	}
+	return nextKey, errors.Join(err, merger.Close())
+}
+
+// finishStep paces the merge. Yielding lets a partition loop that shares the processor run before Go's preemption at 10 ms.
+func (m *merge) finishStep(writtenBytes int) error {
+	g := m.generation
+	debt := m.initialDebt + debtPerFlushedInput*compactionDebt(g.merges.flushedBytes.Load()-m.initialFlushedBytes)/compactionDebt(m.inputBytes)
+	m.pacer.bytesPerSecond.Store(debt.computeRate())
+	g.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
+	if m.pacer.waitForBytes(int64(writtenBytes)); time.Since(m.yieldTime) >= yieldInterval {
 		runtime.Gosched()
-		c.yieldTime = time.Now()
+		m.yieldTime = time.Now()
 	}
+	if g.isStopped() {
+		return errMergeCancelled
+	}
+	return nil
+}
+
+// commitLayers replaces m.layers by next, whose references it takes.
+func (m *merge) commitLayers(next []*sortedrun.Layer) {
+	defer releaseLayers(next)
+	g := m.generation
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	layers := g.getView().getFileLayers()
+	start := slices.Index(layers, m.layers[0])
+	g.commitLayersLocked(slices.Concat(layers[:start], next, layers[start+len(m.layers):]), 0, g.store.state.header)
+	g.merges.replaceReservation(m.layers, next)
+	m.layers = next
 }

@@ -1,128 +1,59 @@
 package store
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func countSublevels(s Store) int {
-	g := s.(*pebbleStore).acquireCurrent()
+// countFileLayers waits for the running merges.
+func countFileLayers(t *testing.T, s Store) int { return len(waitForMerges(t, s)) }
+
+func waitForMerges(t *testing.T, s Store) (fileLayers []*sortedrun.Layer) {
+	g := s.(*fileStore).acquireCurrent()
 	defer g.releaseReference()
-	return g.countSublevels()
+	testutil.WaitUntil(t, "no merge runs", func() bool { return !g.hasRunningMerge() })
+	return g.getView().getFileLayers()
 }
 
-func flushVersions(s Store, count byte) {
-	for version := range count {
-		applyVersion(s, version, 40)
-		s.Flush()
-	}
-}
-
-// Each table overlaps only its neighbors, so level 0 has many sublevels but a depth of 2.
-func TestDueCompactionRunsIfPebblePicksNone(t *testing.T) {
-	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	for index := range maxDeferredSublevels + 1 {
-		writer := tableWriter{generation: g}
-		for offset := range 2 {
-			testutil.RequireNoError(t, writer.addRow(appendRowKey(nil, formatKey(index+offset)), nil, true))
+// TestMergesAreProportionalToFlushes runs the policy on flushes of new rows, above a large oldest layer.
+func TestMergesAreProportionalToFlushes(t *testing.T) {
+	const flushCount, maxRewriteCount, maxLayerCount = 2000, 4, 40
+	for _, meanBytes := range []int64{minLayerBytes, 5 << 20, 100 << 20} {
+		sizes, random := []sortedrun.Sizes{{FileBytes: 3 << 30}}, rand.New(rand.NewPCG(1, 1))
+		var mergedBytes int64
+		for range flushCount {
+			sizes = append(sizes, sortedrun.Sizes{FileBytes: random.Int64N(2 * meanBytes)})
+			if start, _ := selectMerge(sizes, true); start < len(sizes) {
+				for _, size := range sizes[start+1:] {
+					sizes[start].FileBytes += size.FileBytes
+				}
+				sizes, mergedBytes = sizes[:start+1], mergedBytes+sizes[start].FileBytes
+			}
+			if len(sizes) > maxLayerCount {
+				t.Fatalf("flushes of %d bytes leave %d layers, expected at most %d", meanBytes, len(sizes), maxLayerCount)
+			}
 		}
-		testutil.RequireNoError(t, writer.ingestTables())
-	}
-	testutil.WaitUntil(t, "level 0 is empty", func() bool { return countSublevels(s) == 0 })
-}
-
-func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {
-	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
-	flushVersions(s, maxDeferredSublevels) // the first goes to the last level
-	if count := countSublevels(s); count != maxDeferredSublevels-1 {
-		t.Fatalf("level 0 has %d sublevels, expected %d", count, maxDeferredSublevels-1)
-	}
-	flushVersions(s, 1)
-	testutil.WaitUntil(t, "level 0 is empty", func() bool { return countSublevels(s) == 0 })
-	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 1<<20)}}, nil)
-	flushVersions(s, 2*eagerSublevels)
-	testutil.WaitUntil(t, "level 0 is below eagerSublevels", func() bool { return countSublevels(s) < eagerSublevels })
-	if !hasVersion(readers["Scan"](s)[:rowCount], 2*eagerSublevels-1) {
-		t.Fatal("the rows do not have the last version")
-	}
-}
-
-// Under a steady load, each compaction lasts for several flushes.
-func TestCompactionOfAllLevelsEndsUnderLoad(t *testing.T) {
-	const flushesPerCompaction, maxCompactionCount = eagerSublevels / 4, 10
-	disk := disktest.New(1)
-	s := openCachedStore(t, disk, testDirectory, nil)
-	flushVersions(s, flushesPerCompaction)
-	var compactionCount atomic.Int64
-	disk.SetHook(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, tableSuffix) && compactionCount.Add(1) < maxCompactionCount {
-			flushVersions(s, flushesPerCompaction)
+		if mergedBytes > maxRewriteCount*flushCount*meanBytes {
+			t.Errorf("merges wrote %d bytes for %d flushes of %d", mergedBytes, flushCount, meanBytes)
 		}
-		return nil
-	})
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	g.scheduler.isReclaiming.Store(true)
-	g.scheduler.reclaimGarbage(t.Context(), g)
-	if count := compactionCount.Load(); count != 1 {
-		t.Errorf("the rows were rewritten %d times, expected once", count)
-	}
-}
-
-func TestSpansAreHalvedAsTheyGrowAndKeepTheirBoundaries(t *testing.T) {
-	var spans spanSet
-	for _, step := range []struct{ tableKeys, expectedEnds string }{{"ac", "--"}, {"abcd", "cc--"}, {"bcdefg", "cee---"}} {
-		tables := make([]pebble.SSTableInfo, len(step.tableKeys))
-		for index := range tables {
-			tables[index].Smallest.UserKey, tables[index].Size = []byte{step.tableKeys[index]}, maxSpanBytes/3
-		}
-		spans.splitSpans(tables)
-		var ends []byte
-		for _, table := range tables {
-			_, endKey, err := spans.getPolicy(table.Smallest.UserKey)
-			testutil.RequireNoError(t, err)
-			ends = append(ends, append(slices.Clone(endKey), '-')[0])
-		}
-		if string(ends) != step.expectedEnds {
-			t.Fatalf("the spans of tables %s end at %s, expected %s", step.tableKeys, ends, step.expectedEnds)
-		}
-	}
-}
-
-func TestRestoredSpansCrossNoTable(t *testing.T) {
-	levels := make([][]pebble.SSTableInfo, lastLevel+1)
-	for level, keyRanges := range map[int][]string{0: {"ad", "ce", "hk"}, lastLevel: {"ab", "cd", "ef", "gh", "ij", "kl", "mn"}} {
-		for _, keyRange := range keyRanges {
-			var table pebble.SSTableInfo
-			table.Smallest.UserKey, table.Largest.UserKey, table.Size = []byte(keyRange[:1]), []byte(keyRange[1:]), maxSpanBytes/2
-			levels[level] = append(levels[level], table)
-		}
-	}
-	var spans spanSet
-	spans.restoreSpans(levels)
-	if boundaries := string(slices.Concat(spans.getBoundaries()...)); boundaries != "gm" {
-		t.Fatalf("the boundaries are %q, expected g and m", boundaries)
 	}
 }
 
 const longValueCount, longValueBytes = 160, 1 << 20
 
 // openStoreOfLongValues returns a store above minReclaimedBytes, and the deletions of all its rows.
-func openStoreOfLongValues(t *testing.T) (Store, []Write) {
-	s, _, err := Open(testDirectory, Options{FileSystem: vfs.NewMem()})
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
+func openStoreOfLongValues(t *testing.T, disk *disktest.Disk) (Store, []Write) {
+	s := openCachedStore(t, disk, testDirectory, nil)
 	loader, err := s.NewLoader()
 	testutil.RequireNoError(t, err)
 	deletions, value := make([]Write, longValueCount), make([]byte, longValueBytes)
@@ -130,31 +61,21 @@ func openStoreOfLongValues(t *testing.T) (Store, []Write) {
 		deletions[index] = Write{Key: formatKey(index), IsDeleted: true}
 		testutil.RequireNoError(t, loader.Add([]byte(formatKey(index)), value))
 	}
-	testutil.RequireNoError(t, loader.Finish(nil))
-	testutil.RequireNoError(t, loader.Install())
+	testutil.RequireNoError(t, loader.AddChanges([]Write{{Key: deletedKey}}))
+	testutil.RequireNoError(t, loader.AddChanges([]Write{{Key: deletedKey, IsDeleted: true}}))
+	testutil.RequireNoError(t, errors.Join(loader.Finish(nil), loader.Install()))
+	waitUntilWarm(t, s)
 	return s, deletions
 }
 
-func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
-	s, deletions := openStoreOfLongValues(t)
-	s.Apply(deletions[1:], nil)
-	s.Flush()
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	testutil.WaitUntil(t, "the tables hold one value", func() bool {
-		g.scheduler.requestCheck() // as a flush does
-		return g.database.Metrics().Total().TablesSize < 2*longValueBytes
-	})
-	if keys := listKeys(s, nil, nil); !slices.Equal(keys, []string{formatKey(0)}) {
-		t.Errorf("the store has the keys %q, expected only the first", keys)
+// measureFiles returns the size of the files of openStoreOfLongValues.
+func measureFiles(t *testing.T, disk *disktest.Disk) (byteCount int64) {
+	for _, path := range disk.ListFiles(t, testDirectory+"/"+generationNumber(2).getName(), "") {
+		if information, err := disk.Stat(path); err == nil { // It may have been deleted meanwhile.
+			byteCount += information.Size()
+		}
 	}
-}
-
-// waitForReclamation requests no check, since no flush may follow.
-func waitForReclamation(t *testing.T, s Store) {
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	testutil.WaitUntil(t, "the tables hold no long value", func() bool { return g.database.Metrics().Total().TablesSize < longValueBytes })
+	return byteCount
 }
 
 // buildOverwrites returns writes of value to the rows of openStoreOfLongValues.
@@ -165,88 +86,128 @@ func buildOverwrites(value []byte) (writes []Write) {
 	return writes
 }
 
-func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
-	s, _ := openStoreOfLongValues(t)
-	s.Apply(buildOverwrites([]byte("short")), nil)
-	s.Flush()
-	waitForReclamation(t, s)
-	if keys := listKeys(s, nil, nil); len(keys) != longValueCount {
-		t.Errorf("the store has %d keys, expected %d", len(keys), longValueCount)
-	}
-}
-
-func TestLongValuesDeletedAmongShortRowsReleaseTheirDiskSpace(t *testing.T) {
-	s, writes := openStoreOfLongValues(t)
+func TestReplacedLongValuesReleaseTheirDiskSpace(t *testing.T) {
+	var shortRows []Write
 	for index := range 20 * longValueCount {
-		writes = append(writes, Write{Key: formatKey(index) + ":short"})
+		shortRows = append(shortRows, Write{Key: formatKey(index) + ":short"})
 	}
-	s.Apply(writes, nil)
-	s.Flush()
-	waitForReclamation(t, s)
+	for _, testCase := range []struct {
+		deletionCount int
+		writes        []Write
+	}{{longValueCount, nil}, {0, buildOverwrites([]byte("short"))}, {longValueCount, shortRows}} {
+		disk := disktest.New(1)
+		s, deletions := openStoreOfLongValues(t, disk)
+		s.Apply(append(deletions[:testCase.deletionCount], testCase.writes...), nil)
+		s.Flush()
+		testutil.WaitUntil(t, "the files hold no long value", func() bool { return measureFiles(t, disk) < longValueBytes })
+		if keys := listKeys(s, nil, nil); len(keys) != len(testCase.writes) {
+			t.Errorf("the store has %d keys, expected %d", len(keys), len(testCase.writes))
+		}
+	}
 }
 
-func TestClosedSnapshotReleasesTheDiskSpaceOfItsRows(t *testing.T) {
-	s, _ := openStoreOfLongValues(t)
+func TestSnapshotRetainsItsFilesUntilItIsClosed(t *testing.T) {
+	disk := disktest.New(1)
+	s, deletions := openStoreOfLongValues(t, disk)
 	snapshot := s.NewSnapshot()
-	requireNoGarbageDebt(t, s, buildOverwrites([]byte("short")))
-	snapshot.Close()
-	waitForReclamation(t, s)
-}
-
-func TestValuesThatACompactionKeptForASnapshotReleaseTheirDiskSpace(t *testing.T) {
-	s, _ := openStoreOfLongValues(t)
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	snapshot := s.NewSnapshot()
-	endedPacing := make(chan struct{})
-	close(endedPacing)
-	g.scheduler.writePacer.stop = endedPacing
-	requireNoGarbageDebt(t, s, buildOverwrites([]byte("short")))
-	g.scheduler.isReclaiming.Store(true)
-	g.scheduler.requestCheck()
-	g.scheduler.reclaimGarbage(t.Context(), g)
-	if size := g.database.Metrics().Total().TablesSize; size < longValueCount*longValueBytes || countSublevels(s) > 0 {
-		t.Errorf("the tables have %d bytes and %d sublevels, expected every long value and no sublevel", size, countSublevels(s))
-	}
-	snapshot.Close()
-	waitForReclamation(t, s)
-	if keys := listKeys(s, nil, nil); len(keys) != longValueCount {
-		t.Errorf("the store has %d keys, expected %d", len(keys), longValueCount)
-	}
-}
-
-func TestOverwritesOfTheSameLengthAreNoGarbageDebt(t *testing.T) {
-	s, _ := openStoreOfLongValues(t)
-	requireNoGarbageDebt(t, s, buildOverwrites(make([]byte, longValueBytes)))
-}
-
-// requireNoGarbageDebt flushes deletions, and fails if they make a compaction due.
-func requireNoGarbageDebt(t *testing.T, s Store, deletions []Write) {
 	s.Apply(deletions, nil)
 	s.Flush()
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
-	var tables []pebble.SSTableInfo
-	testutil.WaitUntil(t, "every table has statistics", func() bool {
-		tables = slices.Concat(g.scheduler.listTables(g.database)...)
-		return !slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool { return table.TableStats.NumEntries == 0 })
+	if layerCount, keys := countFileLayers(t, s), listKeys(snapshot, nil, nil); layerCount > 0 || len(keys) != longValueCount {
+		t.Errorf("the store has %d layers and the snapshot %d keys, expected 0 and %d", layerCount, len(keys), longValueCount)
+	}
+	snapshot.Close()
+	testutil.WaitUntil(t, "no file remains", func() bool { return measureFiles(t, disk) == 0 })
+}
+
+func TestShortLivedRowsDoNotRewriteLongValues(t *testing.T) {
+	s, writes := openStoreOfLongValues(t, disktest.New(1))
+	oldestLayer := waitForMerges(t, s)[0]
+	for flushIndex := range 4 * mergeFanIn {
+		for index := range writes {
+			writes[index] = Write{Key: formatKey(index) + ":hold", IsDeleted: flushIndex%2 == 1}
+		}
+		s.Apply(writes, nil)
+		s.Flush()
+	}
+	if layers := waitForMerges(t, s); layers[0] != oldestLayer || len(layers) > mergeFanIn {
+		t.Errorf("the store has %d layers, and the oldest was rewritten: %t", len(layers), layers[0] != oldestLayer)
+	}
+}
+
+// The merge has an output of three files, so most crashes leave a part of it before the rest of its inputs.
+func TestFault01PowerLossAtEveryStepOfLargeMergeKeepsTheRows(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	disk := disktest.New(1)
+	s, deletions := openStoreOfLongValues(t, disk)
+	s.Apply(slices.DeleteFunc(deletions, func(write Write) bool { return write.Key[len(write.Key)-1]%2 == 0 && write.Key > formatKey(10) }), nil)
+	expected, initialBytes := listKeys(s, nil, nil), measureFiles(t, disk)
+	var commitCount atomic.Int32
+	disk.SetHook(func(operation errorfs.Op) error {
+		if !slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpRemove}, operation.Kind) {
+			return nil
+		}
+		if operation.Kind == errorfs.OpRename {
+			commitCount.Add(1)
+		}
+		err := runWithCache(disk.Clone(50), 1, func(recovered Store, _ []byte) {
+			if keys := listKeys(recovered, nil, nil); !slices.Equal(keys, expected) && (commitCount.Load() > 1 || len(keys) != longValueCount) {
+				t.Errorf("a crash before %+v leaves the keys %q", operation, keys)
+			}
+		})
+		if err != nil {
+			t.Errorf("after a crash before %+v: %v", operation, err)
+		}
+		return nil
 	})
-	if debt, count := g.scheduler.computeGarbageDebt(g.database, tables), g.database.Metrics().Compact.Count; debt >= 1 || count > 0 {
-		t.Errorf("the debt is %.2f after %d compactions, expected less than 1 and no compaction", debt, count)
+	s.Flush()
+	testutil.WaitUntil(t, "the deleted rows take no space", func() bool { return measureFiles(t, disk) < initialBytes/2+longValueBytes })
+	if layerCount := countFileLayers(t, s); layerCount != 1 || commitCount.Load() < 4 {
+		t.Errorf("the store has %d layers after %d commits, expected 1 after at least 4", layerCount, commitCount.Load())
 	}
 }
 
-func TestTombstonesOfShortLivedRowsDoNotRewriteLongValues(t *testing.T) {
-	s, deletions := openStoreOfLongValues(t)
-	for index := range deletions {
-		deletions[index].Key += ":hold"
+func TestFault05IOErrorAtEveryStepOfMergeKeepsTheRows(t *testing.T) {
+	original := disktest.New(1)
+	flushVersion := func(s Store, version byte) {
+		applyVersion(s, version, 40)
+		s.Flush()
 	}
-	requireNoGarbageDebt(t, s, deletions)
+	testutil.RequireNoError(t, runUntilFailure(original, func(s Store, _ []byte) {
+		for version := range byte(mergeFanIn - 1) {
+			flushVersion(s, version)
+		}
+	}))
+	for failingStep, hasFailed := int64(1), true; hasFailed; failingStep++ {
+		disk := original.Clone(100)
+		step := failStep(disk, failingStep)
+		err := runUntilFailure(disk, func(s Store, _ []byte) {
+			flushVersion(s, mergeFanIn-1)
+			s.(*fileStore).current.workers.Wait()
+		})
+		if hasFailed = step.Load() >= failingStep; hasFailed != errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("after the failure of step %d of %d, the error is %v", failingStep, step.Load(), err)
+		}
+		if paths := disk.ListFiles(t, generationPath, ""); !hasFailed && len(paths) != 1 {
+			t.Errorf("the merge left the files %q", paths)
+		}
+		testutil.RequireNoError(t, runUntilFailure(disk.Clone(50), func(s Store, header []byte) {
+			if header[0] < mergeFanIn-2 || !hasVersion(readers["Scan"](s), header[0]) {
+				t.Errorf("the failure of step %d leaves a wrong state with header %v", failingStep, header)
+			}
+		}))
+	}
 }
 
-func TestRowsThatASnapshotRetainsAreNotRewritten(t *testing.T) {
-	s, deletions := openStoreOfLongValues(t)
-	snapshot := s.NewSnapshot()
-	defer snapshot.Close()
-	requireNoGarbageDebt(t, s, deletions)
+// failStep fails one creation, write, sync or renaming with ENOSPC, and returns their count.
+func failStep(disk *disktest.Disk, failingStep int64) *atomic.Int64 {
+	var step atomic.Int64
+	disk.SetHook(func(operation errorfs.Op) error {
+		kinds := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename}
+		if slices.Contains(kinds, operation.Kind) && step.Add(1) == failingStep {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return &step
 }

@@ -1,16 +1,16 @@
 package store
 
 // IsServedAsStored implements Snapshot.
-func (s *pebbleSnapshot) IsServedAsStored(key, value []byte) bool {
+func (s fileSnapshot) IsServedAsStored(key, value []byte) bool {
 	store := s.generation.store
 	return isIndexKey(store, key) || store.table.MatchesRow(key, value, true) || store.servesLatestRow(key)
 }
 
 // StartComparison implements Snapshot.
-func (s *pebbleSnapshot) StartComparison() { s.generation.store.table.ResetMatches() }
+func (s fileSnapshot) StartComparison() { s.generation.store.table.ResetMatches() }
 
 // FindUnstoredKey implements Snapshot.
-func (s *pebbleSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
+func (s fileSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
 	store := s.generation.store
 	for key := range store.table.ListUnmatchedKeys() {
 		if !store.servesLatestRow(key) {
@@ -24,7 +24,7 @@ func (s *pebbleSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
 }
 
 // servesLatestRow takes writeMutex only for a row that seems to differ from its latest version.
-func (s *pebbleStore) servesLatestRow(key []byte) bool {
+func (s *fileStore) servesLatestRow(key []byte) bool {
 	if s.matchesLatestRow(key) {
 		return true
 	}
@@ -34,13 +34,13 @@ func (s *pebbleStore) servesLatestRow(key []byte) bool {
 }
 
 // matchesLatestRow compares the row table with the current generation. A false result is certain only under writeMutex.
-func (s *pebbleStore) matchesLatestRow(key []byte) (isMatch bool) {
-	g := s.acquireCurrent()
-	if g == nil {
+func (s *fileStore) matchesLatestRow(key []byte) (isMatch bool) {
+	snapshot := s.acquireSnapshot()
+	if snapshot.generation == nil {
 		return true
 	}
-	defer g.releaseReference()
-	if g.visitLongRow(appendRowKey(nil, key), func(value []byte) { isMatch = s.table.MatchesRow(key, value, true) }) {
+	defer snapshot.Close()
+	if snapshot.visitValue(key, func(value []byte) { isMatch = s.table.MatchesRow(key, value, true) }) {
 		return isMatch
 	}
 	return s.table.MatchesRow(key, nil, false)

@@ -42,11 +42,11 @@ func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
 		}
 	}
 	expectMismatches()
-	table, substitute := s.(*pebbleStore).table, rowtable.New(1<<20)
+	table, substitute := s.(*fileStore).table, rowtable.New(1<<20)
 	defer substitute.Clear()
-	s.(*pebbleStore).table = substitute
+	s.(*fileStore).table = substitute
 	s.Apply([]Write{{Key: key, IsDeleted: true}}, nil)
-	s.(*pebbleStore).table = table
+	s.(*fileStore).table = table
 	if _, exists := s.Get(key); !exists {
 		t.Fatalf("Get does not return the row %q of the row table", key)
 	}
@@ -72,7 +72,7 @@ func TestSnapshotFindsRowsThatDifferInTheRowTable(t *testing.T) {
 	snapshot := s.NewSnapshot()
 	defer snapshot.Close()
 	s.Apply([]Write{{Key: formatKey(1), Value: []byte("later")}, {Key: formatKey(2), IsDeleted: true}}, nil)
-	s.(*pebbleStore).table.Apply([]Write{{Key: formatKey(3), Value: []byte("corrupted")}, {Key: formatKey(4), IsDeleted: true}}, nil)
+	s.(*fileStore).table.Apply([]Write{{Key: formatKey(3), Value: []byte("corrupted")}, {Key: formatKey(4), IsDeleted: true}}, nil)
 	if keys, expected := listMismatchedKeys(snapshot), []string{formatKey(3), formatKey(4)}; !slices.Equal(keys, expected) {
 		t.Errorf("the rows %q are reported, expected %q", keys, expected)
 	}
@@ -80,7 +80,7 @@ func TestSnapshotFindsRowsThatDifferInTheRowTable(t *testing.T) {
 
 func TestConcurrentWritesAndInstallationsAreNoMismatch(t *testing.T) {
 	runForEachWritePath(t, func(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
-		s := openCachedStore(t, disktest.New(1), testDirectory, newTestCache(t, cacheBytes))
+		s := openCachedStore(t, disktest.New(1), testDirectory, NewCache(cacheBytes))
 		applyVersion(s, 0, 40)
 		snapshot := s.NewSnapshot()
 		defer snapshot.Close()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,47 +10,32 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
+	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
-const (
-	stateFileName    = "STATE"
-	generationPrefix = "generation-"
-)
+const generationPrefix = "generation-"
 
 var errClosed = errors.New("store is closed")
 
-// directoryState is the content of the state file.
-type directoryState struct {
-	// generation is the current generation, or 0 before the first one is complete.
-	generation generationNumber
-	// flushedBatchCount exposes a rollback: Pebble takes a corrupted or truncated MANIFEST for a
-	// torn one, and opens an older state without an error.
-	flushedBatchCount uint64
-}
-
-func (s *directoryState) serializeFields(c *codec.Coder) {
-	codec.Unsigned(c, &s.generation)
-	codec.Unsigned(c, &s.flushedBatchCount)
-}
-
-// pebbleStore implements Store as a directory with a state file and one Pebble database for each
+// fileStore implements Store as a directory with a state file and one subdirectory for each
 // generation. Installing a snapshot points the state file at a new generation.
-type pebbleStore struct {
+type fileStore struct {
 	directory  string
 	options    Options
 	failure    failure
-	background sync.WaitGroup // ingestions, and deletions of replaced generations
+	background sync.WaitGroup // flushes, and deletions of replaced generations
+	chunks     sortedrun.ChunkPool
 	residentRows
 
-	// stateMutex serializes writes of the state file. It is locked before mutex.
+	// stateMutex is held to write the state file or to change the layers in files. It is locked before mutex.
 	stateMutex sync.Mutex
 	state      directoryState
-	// flushMutex lets Close wait for a Flush in progress. It is locked before stateMutex.
-	flushMutex sync.Mutex
+	// closeMutex lets Close wait for a Flush in progress. It is locked before stateMutex.
+	closeMutex sync.Mutex
 
 	mutex           sync.Mutex
 	current         *generation // nil after Close
@@ -59,7 +45,7 @@ type pebbleStore struct {
 }
 
 // Open opens or creates the store in directory, and returns it with the header of its last durable
-// batch, which is empty for a new store. It verifies metadata and table sizes; a table block is
+// batch, which is empty for a new store. It verifies metadata and the trailers of files; a block is
 // verified when it is read. It waits until the row table is loaded, but not beyond 20 s after NewCache.
 func Open(directory string, options Options) (Store, []byte, error) {
 	if options.FileSystem == nil {
@@ -67,13 +53,12 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	}
 	if options.Cache == nil {
 		options.Cache = NewCache(defaultCacheBytes)
-		defer options.Cache.Close()
 	}
 	lock, err := diskfile.LockDirectory(options.FileSystem, directory)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store: %w", diskfile.ClassifyReadError(err))
 	}
-	s := &pebbleStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
+	s := &fileStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
 	s.table, s.fills = rowtable.New(0), make(chan tableFill, maxQueuedFills)
 	header, err := s.openCurrentGeneration()
 	if err != nil {
@@ -81,47 +66,76 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	}
 	options.Cache.addStore(s)
 	s.updateTableLimit()
+	s.chargeFileIndexes(s.current)
 	if err := s.waitForWarmUp(); err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.Close()))
 	}
+	s.stateMutex.Lock()
+	defer s.stateMutex.Unlock()
+	s.current.startMergesLocked()
 	return s, header, nil
 }
 
-func (s *pebbleStore) getPath(name string) string {
+func (s *fileStore) getPath(name string) string {
 	return s.options.FileSystem.PathJoin(s.directory, name)
 }
 
-func (s *pebbleStore) openCurrentGeneration() (header []byte, err error) {
+func (s *fileStore) openCurrentGeneration() (header []byte, err error) {
 	if err := s.loadState(); err != nil {
 		return nil, err
 	}
 	if err := s.recheckUnreadableFiles(); err != nil {
 		return nil, err
 	}
-	isNew := s.state.generation == 0
 	s.lastGeneration = max(s.state.generation, 1)
-	var batchCount uint64
-	if !isNew {
-		if batchCount, header, err = s.verifyGeneration(); err != nil {
-			return nil, err
-		}
-	}
-	if s.current, err = s.openGeneration(s.lastGeneration); err != nil {
+	g := s.newGeneration(s.lastGeneration)
+	if err := g.initializeState(); err != nil {
 		return nil, err
 	}
-	s.generationCount = 1
-	s.current.batchCount.Store(batchCount)
-	if opened := (directoryState{s.lastGeneration, batchCount}); opened != s.state {
-		if err := s.writeState(opened); err != nil {
-			return nil, errors.Join(err, s.current.database.Close())
+	if err := g.openLayers(s.state.layers); err != nil {
+		return nil, classifyDamage(err)
+	}
+	s.current, s.generationCount = g, 1
+	return bytes.Clone(s.state.header), classifyDamage(g.removeUnlistedFiles())
+}
+
+// initializeState writes the state file of a new store, or of one that it migrates.
+func (g *generation) initializeState() (err error) {
+	state := directoryState{generation: g.number}
+	switch previous := g.store.state; {
+	case previous.generation == 0:
+		err = diskfile.CreateDirectory(g.files.FileSystem, g.files.Path)
+	case previous.isPebble:
+		state, err = g.migrateFromPebble(previous.pebbleBatchCount)
+	default:
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return g.store.writeState(state)
+}
+
+// removeUnlistedFiles deletes what a crash or a migration has left.
+func (g *generation) removeUnlistedFiles() error {
+	isListed, fileSystem := map[string]bool{}, g.files.FileSystem
+	for _, layer := range g.store.state.layers {
+		for _, name := range layer.ListFileNames() {
+			isListed[name] = true
 		}
 	}
-	return header, nil
+	names, err := fileSystem.List(g.files.Path)
+	for _, name := range names {
+		if err == nil && !isListed[name] && !tokentable.IsTableFile(name) {
+			err = fileSystem.Remove(fileSystem.PathJoin(g.files.Path, name))
+		}
+	}
+	return err
 }
 
 // loadState reads the state file, or creates it for a new store, and deletes every generation that
 // is not the current one.
-func (s *pebbleStore) loadState() error {
+func (s *fileStore) loadState() error {
 	fileSystem := s.options.FileSystem
 	if err := s.checkDamageFile(); err != nil {
 		return err
@@ -151,16 +165,8 @@ func (s *pebbleStore) loadState() error {
 	return s.writeState(s.state)
 }
 
-func (s *pebbleStore) writeState(state directoryState) error {
-	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formats.StoreState, state.serializeFields)
-	if err == nil {
-		s.state = state
-	}
-	return err
-}
-
 // acquireCurrent returns the current generation, which the caller must release, or nil after Close.
-func (s *pebbleStore) acquireCurrent() *generation {
+func (s *fileStore) acquireCurrent() *generation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.current != nil {
@@ -170,7 +176,7 @@ func (s *pebbleStore) acquireCurrent() *generation {
 }
 
 // replaceCurrent returns the previous generation, whose reference passes to the caller.
-func (s *pebbleStore) replaceCurrent(next *generation) *generation {
+func (s *fileStore) replaceCurrent(next *generation) *generation {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.current
@@ -179,7 +185,7 @@ func (s *pebbleStore) replaceCurrent(next *generation) *generation {
 }
 
 // uncountGeneration records that a generation is closed, and unlocks the directory after the last.
-func (s *pebbleStore) uncountGeneration() error {
+func (s *fileStore) uncountGeneration() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.generationCount--; s.generationCount > 0 {
@@ -188,31 +194,7 @@ func (s *pebbleStore) uncountGeneration() error {
 	return s.lock.Close()
 }
 
-func (s *pebbleStore) Flush() bool {
-	s.flushMutex.Lock()
-	defer s.flushMutex.Unlock()
-	g := s.acquireCurrent()
-	if g == nil {
-		return false
-	}
-	defer g.releaseReference()
-	flushed := directoryState{g.number, g.batchCount.Load()}
-	s.stateMutex.Lock()
-	isDurable := s.state == flushed
-	s.stateMutex.Unlock()
-	if isDurable {
-		return true
-	}
-	s.stopOnError(g.ingestRuns())
-	s.stateMutex.Lock()
-	defer s.stateMutex.Unlock()
-	if s.state.generation == g.number {
-		s.stopOnError(s.writeState(flushed))
-	}
-	return true
-}
-
-func (s *pebbleStore) Close() error {
+func (s *fileStore) Close() error {
 	if err := s.failure.getError(); err != nil {
 		return err
 	}
@@ -224,10 +206,11 @@ func (s *pebbleStore) Close() error {
 		s.clearTableLocked()
 		s.writeMutex.Unlock()
 		s.background.Wait()
-		s.Flush() // closing drops the runs
-		s.flushMutex.Lock()
-		defer s.flushMutex.Unlock()
+		s.Flush() // closing drops the layers in memory
+		s.closeMutex.Lock()
+		defer s.closeMutex.Unlock()
 		if previous := s.replaceCurrent(nil); previous != nil {
+			previous.stopWorkers()
 			previous.releaseReference()
 		}
 	}()

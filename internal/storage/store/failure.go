@@ -7,11 +7,10 @@ import (
 	"io/fs"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
@@ -38,11 +37,10 @@ func (f *failure) getError() error {
 	}
 }
 
-func (s *pebbleStore) GetFailureSignal() <-chan struct{} { return s.failure.signal }
+func (s *fileStore) GetFailureSignal() <-chan struct{} { return s.failure.signal }
 
-// stopOnError never returns if err is not nil. Blocking also stops Pebble's goroutines, which
-// would otherwise retry a failed flush or compaction without backoff.
-func (s *pebbleStore) stopOnError(err error) {
+// stopOnError never returns if err is not nil.
+func (s *fileStore) stopOnError(err error) {
 	if err == nil {
 		return
 	}
@@ -57,13 +55,25 @@ func (s *pebbleStore) stopOnError(err error) {
 	select {}
 }
 
+func isDamage(err error) bool {
+	return errors.Is(err, sortedrun.ErrCorrupted) || errors.Is(err, tokentable.ErrCorrupted) ||
+		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// classifyDamage is recordDamage for a defect that every Open finds.
+func classifyDamage(err error) error {
+	if isDamage(err) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
 // recordDamage wraps an error that shows damage in ErrDamaged, and records it for the next Open.
-func (s *pebbleStore) recordDamage(err error) error {
+func (s *fileStore) recordDamage(err error) error {
 	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
 		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(unreadableFileName), nil))
 	}
-	if !pebble.IsCorruptionError(err) && !errors.Is(err, tokentable.ErrCorrupted) &&
-		!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	if !isDamage(err) {
 		return err
 	}
 	cause := err.Error()
@@ -71,7 +81,7 @@ func (s *pebbleStore) recordDamage(err error) error {
 	return errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
 }
 
-func (s *pebbleStore) checkDamageFile() error {
+func (s *fileStore) checkDamageFile() error {
 	var cause string
 	exists, err := diskfile.Read(s.options.FileSystem, s.getPath(damageFileName), formats.DamageMarker, func(c *codec.Coder) { codec.String(c, &cause) })
 	if exists && err == nil {
@@ -82,7 +92,7 @@ func (s *pebbleStore) checkDamageFile() error {
 
 // recheckUnreadableFiles reads every file of the current generation if a read failed in an earlier run. That tells
 // a transient error from a bad sector.
-func (s *pebbleStore) recheckUnreadableFiles() error {
+func (s *fileStore) recheckUnreadableFiles() error {
 	fileSystem, directory := s.options.FileSystem, s.getPath(s.state.generation.getName())
 	if _, err := fileSystem.Stat(s.getPath(unreadableFileName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -104,20 +114,4 @@ func (s *pebbleStore) recheckUnreadableFiles() error {
 		}
 	}
 	return fileSystem.Remove(s.getPath(unreadableFileName))
-}
-
-// fatalLogger is Pebble's logger. Pebble continues after Fatalf if it returns, and reports the
-// errors that it logs to the event listener as well.
-type fatalLogger struct{ store *pebbleStore }
-
-func (fatalLogger) Infof(string, ...any)  {}
-func (fatalLogger) Errorf(string, ...any) {}
-
-func (l fatalLogger) Fatalf(format string, arguments ...any) {
-	for _, argument := range arguments {
-		if err, isError := argument.(error); isError {
-			l.store.stopOnError(fmt.Errorf("fatal Pebble error: %w", err))
-		}
-	}
-	l.store.stopOnError(fmt.Errorf("fatal Pebble error: %s", fmt.Sprintf(format, arguments...)))
 }

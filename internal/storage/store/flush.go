@@ -1,81 +1,101 @@
 package store
 
 import (
-	"bytes"
-	"hash/maphash"
+	"errors"
 	"slices"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
-// tombstonesPerSearch bounds the searches of a flush for a gap in the index, and the keys that each examines.
-const tombstonesPerSearch = 1024
+const (
+	// maxUnflushedCount bounds the layers in memory, as does Cache.getUnflushedLimit.
+	maxUnflushedCount                    = 1024
+	minUnflushedBytes, maxUnflushedBytes = 2 << 20, 384 << 20
+	// A flush waits for the merges while there are maxFileLayerCount layers in files.
+	maxFileLayerCount = 256
+	stallPollInterval = 10 * time.Millisecond
+)
 
-// flush writes the newest version of each row of some runs. It needs ingestMutex.
-type flush struct {
-	tableWriter
-	hashes []uint64 // for the filter of the ingestion, if that has an identifier
-	// Pebble has no row from the key of the last search up to gapEnd.
-	gapEnd []byte
-	// searchDelay is the number of tombstones beyond gapEnd that are written before the next search.
-	searchDelay int
+// boundUnflushedBatches flushes in the background from half of their bounds, so that the writer waits only at a bound,
+// and only for the flush in progress.
+func (g *generation) boundUnflushedBatches() {
+	batchCount, byteCount := g.measureUnflushedBatches()
+	fillRatio := max(float64(batchCount)/maxUnflushedCount, float64(byteCount)/float64(g.store.options.Cache.getUnflushedLimit()))
+	if fillRatio >= 1 {
+		g.flushMutex.Lock()
+	} else if fillRatio < 0.5 || !g.flushMutex.TryLock() {
+		return
+	}
+	g.referenceCount.Add(1)
+	g.store.background.Go(func() {
+		defer g.releaseReference()
+		defer g.flushMutex.Unlock()
+		g.store.stopOnError(g.flushBatchesLocked())
+	})
 }
 
-func (f *flush) writeRuns(runs []*run) error {
-	for merger := newRunMerger(runs, nil); merger.nextKey != nil; {
-		key, value, exists := merger.popRow()
-		isIndexRow := isIndexKey(f.generation.store, key[1:])
-		if isIndexRow && !exists && merger.hasHiddenVersion && f.isKnownAbsent(key[1:]) {
-			continue
-		}
-		if !isIndexRow && f.ingestionID != "" {
-			f.hashes = append(f.hashes, maphash.Bytes(filterSeed, key[1:]))
-		}
-		if err := f.addRow(key, value, exists); err != nil {
-			return err
+// flushBatches merges the layers in memory into one in files.
+func (g *generation) flushBatches() error {
+	g.flushMutex.Lock()
+	defer g.flushMutex.Unlock()
+	return g.flushBatchesLocked()
+}
+
+func (g *generation) flushBatchesLocked() error {
+	g.viewMutex.Lock()
+	layers, batches := g.view.getMemoryLayers(), g.unflushed
+	g.viewMutex.Unlock()
+	if len(batches) == 0 {
+		return nil
+	}
+	for g.getView().fileLayerCount >= maxFileLayerCount && g.hasRunningMerge() {
+		time.Sleep(stallPollInterval)
+	}
+	writer := g.files.NewWriter(true)
+	defer writer.Close()
+	var err error
+	merger := sortedrun.NewMerger(layers, nil, nil)
+	for err == nil && merger.Advance() {
+		if merger.Row.HasEffect() {
+			err = writer.AddRow(&merger.Row)
 		}
 	}
+	if err := errors.Join(err, merger.Close()); err != nil {
+		return err
+	}
+	return g.appendFileLayer(writer, len(batches), batches[len(batches)-1].header)
+}
+
+// appendFileLayer replaces the first flushedCount layers in memory by the rows of writer. It needs flushMutex.
+func (g *generation) appendFileLayer(writer *sortedrun.FileWriter, flushedCount int, header []byte) error {
+	layer, err := writer.GetLayer()
+	if err != nil {
+		return err
+	}
+	defer layer.ReleaseReference()
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	layers := g.getView().getFileLayers()
+	if !layer.IsEmpty() {
+		layers = append(slices.Clip(layers), layer)
+	}
+	g.commitLayersLocked(layers, flushedCount, header)
+	g.merges.flushedBytes.Add(sortedrun.MeasureLayers(layer).FileBytes)
+	g.startMergesLocked()
 	return nil
 }
 
-// isKnownAbsent reports true only if Pebble has no row of key, whose tombstone is then needless. Keys must ascend.
-// The deadlines that were both set and cancelled since the last flush are close together, so one search usually covers all.
-func (f *flush) isKnownAbsent(key []byte) bool {
-	if bytes.Compare(key, f.gapEnd) < 0 {
-		return true
-	}
-	if f.searchDelay--; f.searchDelay >= 0 {
+func (s *fileStore) Flush() bool {
+	s.closeMutex.Lock()
+	defer s.closeMutex.Unlock()
+	g := s.acquireCurrent()
+	if g == nil {
 		return false
 	}
-	f.gapEnd, f.searchDelay = f.findGapEnd(key), tombstonesPerSearch
-	return bytes.Compare(key, f.gapEnd) < 0
-}
-
-// findGapEnd returns a key at or above from, such that Pebble has no row between the two.
-func (f *flush) findGapEnd(from []byte) []byte {
-	openIterator := func(options *pebble.IterOptions) (*pebble.Iterator, []*run, error) {
-		iterator, err := f.generation.database.NewIter(options)
-		return iterator, nil, err
-	}
-	end := []byte{from[0] + 1}
-	nextKey, err := scanRows(openIterator, from, end, tombstonesPerSearch, func(key, _ []byte) bool {
-		end = bytes.Clone(key)
-		return false
-	})
-	if f.generation.store.stopOnError(err); nextKey != nil {
-		return nextKey
-	}
-	return end
-}
-
-// appendIngestion appends the flush's ingestion to recent, if it has an identifier, and keeps the last keptCount of the others.
-func (f *flush) appendIngestion(recent []ingestion, keptCount int) []ingestion {
-	if f.ingestionID == "" {
-		return nil
-	}
-	added := ingestion{f.ingestionID, newKeyFilter(len(f.hashes))}
-	for _, hash := range f.hashes {
-		added.filter.addHash(hash)
-	}
-	return slices.Concat(recent[max(len(recent)-keptCount, 0):], []ingestion{added})
+	defer g.releaseReference()
+	s.chunks.Clear() // No batch has needed them since the last flush.
+	s.stopOnError(g.flushBatches())
+	s.chargeFileIndexes(g)
+	return true
 }

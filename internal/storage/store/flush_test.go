@@ -1,23 +1,23 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // openEvictedStore returns a store that caches nothing.
 func openEvictedStore(t *testing.T, disk *disktest.Disk) Store {
-	s, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: newTestCache(t, 1), IndexPrefix: indexPrefix})
+	s, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: NewCache(1), IndexPrefix: indexPrefix})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
 	return s
@@ -36,6 +36,8 @@ func TestEvictedRowsAndIndexMatchMapAcrossFlushesAndRestarts(t *testing.T) {
 		writes := make([]Write, 1+random.IntN(5))
 		for index := range writes {
 			write := Write{Key: drawKey(), Value: fmt.Append(nil, batchIndex), IsDeleted: random.IntN(2) == 0}
+			_, isStored := model[write.Key]
+			write.IsInsertion = !isStored && random.IntN(4) > 0
 			if writes[index], model[write.Key] = write, string(write.Value); write.IsDeleted {
 				delete(model, write.Key)
 			}
@@ -60,74 +62,90 @@ func TestEvictedRowsAndIndexMatchMapAcrossFlushesAndRestarts(t *testing.T) {
 	}
 }
 
-func TestIndexRowsDeletedBeforeTheirFlushLeaveNoTombstones(t *testing.T) {
-	s := openEvictedStore(t, disktest.New(1))
-	applyRange := func(first, end int, isDeleted bool) {
-		var writes []Write
-		for index := first; index < end; index++ {
-			writes = append(writes, Write{Key: fmt.Sprintf("%c%06d", indexPrefix, index), IsDeleted: isDeleted})
-		}
-		s.Apply(writes, nil)
+func TestRowsInsertedAndDeletedWithinAMergeLeaveNoTombstones(t *testing.T) {
+	s, _, err := Open(testDirectory, Options{FileSystem: disktest.New(1), IndexPrefix: indexPrefix})
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, s.Close()) }()
+	applyRows := func(name string, isDeleted bool) {
+		s.Apply([]Write{{Key: name, IsDeleted: isDeleted}, {Key: string(indexPrefix) + name, IsDeleted: isDeleted, IsInsertion: !isDeleted}}, nil)
 	}
-	// The search for a gap must not pass the last of these rows, which is behind more tombstones than it examines.
-	const flushedCount = 3 * tombstonesPerSearch
-	applyRange(1, flushedCount, false)
+	applyRows("old", false)
+	s.Apply([]Write{{Key: "", Value: make([]byte, mergeFanIn*minLayerBytes)}}, nil) // keeps the oldest layer out of the merge
 	s.Flush()
-	applyRange(1, flushedCount-1, true)
-	s.Flush()
-	for _, isDeleted := range []bool{false, true} {
-		applyRange(0, 1, isDeleted)
-		applyRange(flushedCount-1, flushedCount, isDeleted)
+	for _, isDeleted := range []bool{true, false, true} {
+		applyRows("old", isDeleted)
 	}
-	s.Flush()
-	applyRange(flushedCount, 2*flushedCount, false)
-	applyRange(flushedCount, 2*flushedCount, true)
-	s.Flush()
-	if keys := listKeys(s, nil, nil); len(keys) > 0 {
+	for index := range 2 * mergeFanIn {
+		applyRows(fmt.Sprint("flushed", index/2), index%2 == 1)
+		applyRows(fmt.Sprint("unflushed", index), false)
+		applyRows(fmt.Sprint("unflushed", index), true)
+		s.Flush()
+	}
+	for countFileLayers(t, s) > 2 {
+		applyRows("old", true)
+		s.Flush()
+	}
+	const tombstoneCount = 2
+	if keys := listKeys(s, []byte{0}, nil); len(keys) > 0 {
 		t.Fatalf("the deleted rows %q exist", keys)
 	}
-	if nextKey := s.ScanBounded(fmt.Appendf(nil, "%c%06d", indexPrefix, flushedCount), nil, 2, nil); nextKey != nil {
-		t.Fatalf("the store has tombstones near %q", nextKey)
+	if nextKey := s.ScanBounded([]byte{0}, nil, tombstoneCount, nil); nextKey != nil {
+		t.Fatalf("the store has further tombstones from %q on", nextKey)
 	}
 }
 
-func TestPointReadSkipsTheTablesOfOtherKeys(t *testing.T) {
-	const flushCount = 20
+func TestIndexRowThatABatchDeletesAndInsertsKeepsItsTombstone(t *testing.T) {
+	s := openEvictedStore(t, disktest.New(1))
+	insertion, deletion := Write{Key: string(indexPrefix), IsInsertion: true}, Write{Key: string(indexPrefix), IsDeleted: true}
+	s.Apply([]Write{insertion}, nil)
+	s.Flush()
+	s.Apply(SortWrites([]Write{deletion, insertion}), nil)
+	s.Apply([]Write{deletion}, nil)
+	if s.Flush(); len(listKeys(s, nil, nil)) > 0 {
+		t.Fatal("the deleted row exists")
+	}
+}
+
+func TestPointReadSkipsTheLayersOfOtherKeys(t *testing.T) {
 	disk := disktest.New(1)
 	s := openEvictedStore(t, disk)
 	s.Apply([]Write{{Key: "middle", Value: make([]byte, evictingValueSize)}}, nil)
-	for range flushCount {
+	for range mergeFanIn - 1 {
 		s.Flush()
 		s.Apply([]Write{{Key: "first"}, {Key: "ultimate"}}, nil)
 	}
-	s.Get("middle") // opens every table
-	readCount := countTableReads(disk, "readRow")
-	if value, _ := s.Get("middle"); len(value) != evictingValueSize || readCount.Load() == 0 || readCount.Load() >= flushCount/2 {
-		t.Fatalf("Get returned %d bytes after %d reads of %d tables", len(value), readCount.Load(), flushCount)
+	readCount := countReads(disk)
+	if value, _ := s.Get("middle"); len(value) != evictingValueSize || readCount.Load() != 1 {
+		t.Fatalf("Get returned %d bytes after %d reads, expected %d after 1", len(value), readCount.Load(), evictingValueSize)
 	}
 }
 
-func TestWarmUpReadsLongValuesOfADeepLevel0AFewTimes(t *testing.T) {
-	const flushCount = 20
-	disk, value := disktest.New(1), make([]byte, warmUpStepBytes/4)
-	s := openEvictedStore(t, disk)
-	for index := range flushCount {
-		s.Apply([]Write{{Key: formatKey(index), Value: value}, {Key: formatKey(flushCount + index), Value: value}}, nil)
+func TestReadsSkipOlderVersionsOfLongValue(t *testing.T) {
+	disk := disktest.New(1)
+	s, readCount := openEvictedStore(t, disk), countReads(disk)
+	for layerCount := range int64(mergeFanIn - 1) {
+		expected := bytes.Repeat([]byte{byte(layerCount)}, rowformat.MaxValueBytes)
+		requireValue := func(expectedReadCount int64) {
+			t.Helper()
+			if actual, _ := s.Get("key"); !bytes.Equal(actual, expected) || readCount.Swap(0) != expectedReadCount {
+				t.Fatalf("Get returned %.4x, expected %.4x after %d reads", actual, expected, expectedReadCount)
+			}
+		}
+		s.Apply([]Write{{Key: "key", Value: expected}}, nil)
+		requireValue(0)
 		s.Flush()
-	}
-	disk = disk.Clone(0)
-	readCount := countTableReads(disk, "readDataBlock")
-	waitUntilWarm(t, openCachedStore(t, disk, testDirectory, nil))
-	if count := readCount.Load(); count < 2*flushCount || count > 5*flushCount {
-		t.Fatalf("the warm-up read %d blocks for %d rows", count, 2*flushCount)
+		requireValue(2)
+		if rows := listRows(s, "", "z"); !slices.Equal(rows, []string{"key=" + string(expected)}) || readCount.Swap(0) != layerCount+2 {
+			t.Fatalf("a scan returned %.10q, expected %.4x after reading one value and a block of each layer", rows, expected)
+		}
 	}
 }
 
-// countTableReads counts the later reads of tables by the named function.
-func countTableReads(disk *disktest.Disk, functionName string) *atomic.Int64 {
+// countReads counts the later reads of layers.
+func countReads(disk *disktest.Disk) *atomic.Int64 {
 	var readCount atomic.Int64
 	disk.FailReads(func(operation errorfs.Op) bool {
-		if strings.HasSuffix(operation.Path, tableSuffix) && strings.Contains(string(debug.Stack()), functionName) {
+		if operation.Kind == errorfs.OpFileReadAt {
 			readCount.Add(1)
 		}
 		return false

@@ -1,173 +1,116 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
-const (
-	minMemTableSize = 1 << 20
-	maxMemTableSize = 32 << 20
-	bloomBitsPerKey = 10
-	blockSize       = 8 << 10
-	// A store of up to three times the cache, or minTwoLevelBytes, has no level between 0 and the last. Such a level
-	// keeps the tombstone of every short-lived row, and each compaction of level 0 rewrites them.
-	minTwoLevelBytes = 8 << 30
-	tableSuffix      = ".sst"
-)
-
-// generationNumber numbers the Pebble databases of a store, from 1.
+// generationNumber numbers the directories of a store, from 1.
 type generationNumber uint64
 
 func (n generationNumber) getName() string { return fmt.Sprintf("%s%06d", generationPrefix, n) }
 
-// generation is one Pebble database. It stays open while it is current, being loaded or being read.
+// generation is one stack of layers. It stays open while it is current, being loaded or being read.
 type generation struct {
-	store          *pebbleStore
+	store          *fileStore
 	number         generationNumber
-	database       *pebble.DB
-	batchCount     atomic.Uint64
+	files          sortedrun.Directory
 	referenceCount atomic.Int64
-	isObsolete     atomic.Bool // its files are deleted when it closes
-	scheduler      *compactionScheduler
+	isObsolete     atomic.Bool // its directory is deleted when it closes
+	isClosed       atomic.Bool
 
-	ingestMutex       sync.Mutex // is locked before runMutex
-	runMutex          sync.Mutex
-	runs              []*run // oldest first; its elements never change
-	runBytes          int
-	longestValueBytes int         // of runs
-	ingestions        []ingestion // oldest first; replaced under both mutexes
+	// stopWorkers closes stop, which cancels the merges and ends the pacing of deletions.
+	stop          <-chan struct{}
+	stopWorkers   func()
+	workers       sync.WaitGroup
+	deletionMutex sync.Mutex
+	deletionPacer pacer
+	merges        mergeSet
+
+	// flushMutex is held to add a layer in files. It is locked before the store's writeMutex and stateMutex.
+	flushMutex sync.Mutex
+	// viewMutex is locked last. A change of the layers in files also needs stateMutex.
+	viewMutex sync.Mutex
+	view      *view
+	unflushed []unflushedBatch // parallel to the layers in memory
 }
 
-func (s *pebbleStore) getMemTableSize() int {
-	return int(min(max(s.options.Cache.blocks.MaxSize()/8, minMemTableSize), maxMemTableSize))
-}
-
-func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
-	options := &pebble.Options{
-		FS:                 s.options.FileSystem,
-		DisableWAL:         true,
-		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a checksum on the table footer
-		Cache:              s.options.Cache.blocks,
-		FileCache:          s.options.Cache.files,
-		MemTableSize:       uint64(s.getMemTableSize()),
-		Logger:             fatalLogger{s},
-		EventListener: &pebble.EventListener{
-			BackgroundError: s.stopOnError,
-			// The operation that found the corruption fails too.
-			DataCorruption: func(pebble.DataCorruptionInfo) {},
-		},
-		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       2 * eagerSublevels,
-		L0StopWritesThreshold:       maxSublevels,
-	}
-	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
-	options.TargetFileSizes[0] = int64(options.MemTableSize / 2)
-	options.LBaseMaxBytes = max(3*s.options.Cache.sizeBytes, minTwoLevelBytes)
-	// The lower levels inherit these.
-	options.Levels[0].BlockSize = blockSize
-	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 32)
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.ReadSamplingMultiplier = -1 // reads trigger no compaction
-	return options
-}
-
-func (s *pebbleStore) openGeneration(number generationNumber) (*generation, error) {
-	options, scheduler := s.buildPebbleOptions(), newCompactionScheduler(s)
-	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = scheduler, scheduler.spans.getPolicy
-	options.FS = pacedFileSystem{failStopFileSystem{options.FS, s}, &scheduler.deletionPacer}
-	database, err := pebble.Open(s.getPath(number.getName()), options)
-	if err != nil {
-		return nil, err
-	}
-	g := &generation{store: s, number: number, database: database, scheduler: scheduler}
+func (s *fileStore) newGeneration(number generationNumber) *generation {
+	ctx, cancel := context.WithCancel(context.Background())
+	g := &generation{store: s, number: number, stop: ctx.Done(), stopWorkers: cancel, view: newView(nil, 0)}
+	g.files = sortedrun.Directory{FileSystem: s.options.FileSystem, Path: s.getPath(number.getName()), Descriptors: s.options.Cache.descriptors, OnUnused: g.deleteFile}
+	g.deletionPacer.stop = g.stop
 	g.referenceCount.Store(1)
-	scheduler.startWorker(g)
-	return g, nil
+	return g
+}
+
+// openLayers sets the view of a new generation.
+func (g *generation) openLayers(descriptors []sortedrun.LayerDescriptor) (err error) {
+	layers := make([]*sortedrun.Layer, len(descriptors))
+	for index, descriptor := range descriptors {
+		if layers[index], err = g.files.OpenLayer(descriptor); err != nil {
+			return err
+		}
+	}
+	g.view = newView(layers, len(layers))
+	releaseLayers(layers)
+	return nil
+}
+
+// getView returns no reference, so the caller may read no row.
+func (g *generation) getView() *view {
+	g.viewMutex.Lock()
+	defer g.viewMutex.Unlock()
+	return g.view
+}
+
+// commitLayersLocked replaces the layers in files, and the first flushedCount in memory, by fileLayers, which header describes.
+// That is durable if STATE names the generation. It needs stateMutex.
+func (g *generation) commitLayersLocked(fileLayers []*sortedrun.Layer, flushedCount int, header []byte) {
+	if s := g.store; s.state.generation == g.number {
+		s.stopOnError(s.writeState(newDirectoryState(g.number, header, fileLayers))) // before a replaced file is deleted
+	}
+	g.viewMutex.Lock()
+	previous := g.view
+	g.view = newView(slices.Concat(fileLayers, previous.getMemoryLayers()[flushedCount:]), len(fileLayers))
+	g.unflushed = slices.Clone(g.unflushed[flushedCount:])
+	g.viewMutex.Unlock()
+	previous.releaseReference()
+}
+
+// deleteFile works in the background and is paced, because a file system may discard the freed blocks synchronously.
+func (g *generation) deleteFile(path string, size int64) {
+	if g.isClosed.Load() {
+		return
+	}
+	g.workers.Go(func() {
+		g.deletionMutex.Lock()
+		defer g.deletionMutex.Unlock()
+		if err := g.files.FileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+			g.store.stopOnError(err)
+		}
+		g.deletionPacer.waitForBytes(size)
+	})
 }
 
 func (g *generation) releaseReference() {
 	if g.referenceCount.Add(-1) > 0 {
 		return
 	}
+	g.stopWorkers()
+	g.workers.Wait()
+	g.isClosed.Store(true)
+	g.view.releaseReference()
 	s := g.store
-	s.stopOnError(g.database.Close())
 	if g.isObsolete.Load() {
-		s.stopOnError(s.options.FileSystem.RemoveAll(s.getPath(g.number.getName())))
+		s.stopOnError(s.options.FileSystem.RemoveAll(g.files.Path))
 	}
 	s.stopOnError(s.uncountGeneration())
-}
-
-// verifyGeneration reads the header of the current generation. It opens the database read-only,
-// because a writable Pebble deletes the tables that a damaged MANIFEST no longer lists. Every error
-// is damage, except one from the operating system about a file that exists.
-func (s *pebbleStore) verifyGeneration() (batchCount uint64, header []byte, err error) {
-	path := s.getPath(s.state.generation.getName())
-	if err := checkPebbleVersion(s.options.FileSystem, path); err != nil {
-		return 0, nil, err
-	}
-	options := s.buildPebbleOptions()
-	options.ReadOnly, options.DisableTableStats = true, true
-	database, err := pebble.Open(path, options)
-	if err == nil {
-		if err = s.verifyTableSizes(database, path); err == nil {
-			batchCount, header, err = readHeader(database)
-		}
-		err = errors.Join(err, database.Close())
-	}
-	if err == nil && batchCount < s.state.flushedBatchCount {
-		err = fmt.Errorf("%s holds %d batches, but %d were flushed", path, batchCount, s.state.flushedBatchCount)
-	}
-	var errno syscall.Errno
-	if err != nil && (!errors.As(err, &errno) || errors.Is(errno, fs.ErrNotExist)) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return batchCount, header, err
-}
-
-// verifyTableSizes detects missing and truncated tables, which Pebble checks only in the background.
-func (s *pebbleStore) verifyTableSizes(database *pebble.DB, path string) error {
-	levels, err := database.SSTables()
-	if err != nil {
-		return err
-	}
-	for _, tables := range levels {
-		for _, table := range tables {
-			tablePath := s.options.FileSystem.PathJoin(path, table.BackingSSTNum.String()+tableSuffix)
-			information, err := s.options.FileSystem.Stat(tablePath)
-			if err != nil {
-				return err
-			}
-			if uint64(information.Size()) != table.Size {
-				return fmt.Errorf("%s has %d bytes, expected %d", tablePath, information.Size(), table.Size)
-			}
-		}
-	}
-	return nil
-}
-
-func encodeHeaderValue(batchCount uint64, header []byte) []byte {
-	return append(binary.AppendUvarint(nil, batchCount), header...)
-}
-
-func readHeader(database *pebble.DB) (batchCount uint64, header []byte, err error) {
-	value, closer, err := database.Get(headerKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil, nil
-	}
-	if err != nil {
-		return 0, nil, err
-	}
-	batchCount, size := binary.Uvarint(value)
-	return batchCount, bytes.Clone(value[max(size, 0):]), closer.Close()
 }

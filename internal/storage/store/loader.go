@@ -1,29 +1,28 @@
 package store
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
-// maxLayerBytes bounds the changes that a loader writes at a time, since the transfer waits meanwhile.
-const maxLayerBytes = 24 << 20
+// maxLoadedChangeBytes bounds the changes that a loader flushes at a time, since the transfer waits meanwhile.
+const maxLoadedChangeBytes = 24 << 20
 
-// pebbleLoader writes sorted tables and ingests them into a new generation.
-type pebbleLoader struct {
+// fileLoader builds a new generation. The changes are its batches, and the rows become its oldest layer.
+type fileLoader struct {
 	generation *generation // nil after Install or Discard
-	isFinished bool
-	writer     tableWriter
-	rowKey     []byte
+	writer     *sortedrun.FileWriter
 	filter     *rowtable.Filter // answers for absent keys from Install until the warm-up ends
-
-	// Changes wait in runs, and then in layers that are ingested after the tables of writer.
-	runs                        []*run
-	runBytes, longestValueBytes int
-	changes                     changeLayers
+	isFinished bool
+	header     []byte
 }
 
-func (s *pebbleStore) NewLoader() (Loader, error) {
+func (s *fileStore) NewLoader() (Loader, error) {
 	s.mutex.Lock()
 	if s.current == nil {
 		s.mutex.Unlock()
@@ -31,96 +30,106 @@ func (s *pebbleStore) NewLoader() (Loader, error) {
 	}
 	s.lastGeneration++
 	s.generationCount++
-	number := s.lastGeneration
+	g := s.newGeneration(s.lastGeneration)
 	s.mutex.Unlock()
 
-	g, err := s.openGeneration(number)
-	if err != nil {
-		return nil, errors.Join(err, s.options.FileSystem.RemoveAll(s.getPath(number.getName())), s.uncountGeneration())
+	if err := diskfile.CreateDirectory(s.options.FileSystem, g.files.Path); err != nil {
+		return nil, errors.Join(err, s.options.FileSystem.RemoveAll(g.files.Path), s.uncountGeneration())
 	}
-	filter := s.table.NewFilter(s.options.Cache.getTableLimit() / 2)
-	return &pebbleLoader{generation: g, writer: tableWriter{generation: g}, changes: changeLayers{generation: g}, filter: filter}, nil
+	// The placeholder keeps a merge of changes from dropping their tombstones.
+	placeholder := []*sortedrun.Layer{sortedrun.NewEmptyLayer()}
+	g.view = newView(placeholder, 1)
+	g.merges.replaceReservation(nil, placeholder)
+	return &fileLoader{generation: g, writer: g.files.NewWriter(false), filter: s.table.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
 }
 
-func (l *pebbleLoader) addFilterKey(key []byte) {
+func (l *fileLoader) addFilterKey(key []byte) {
 	if !isIndexKey(l.generation.store, key) {
 		l.filter.AddKey(key)
 	}
 }
 
-func (l *pebbleLoader) Add(key, value []byte) error {
+func (l *fileLoader) Add(key, value []byte) error {
 	l.addFilterKey(key)
-	l.rowKey = appendRowKey(l.rowKey[:0], key)
-	return l.writer.addRow(l.rowKey, value, true)
+	return l.writer.AddRow(&sortedrun.Row{Key: key, Value: value})
 }
 
-func (l *pebbleLoader) AddChanges(writes []Write) error {
+func (l *fileLoader) AddChanges(writes []Write) error {
 	for index := range writes {
-		if write := &writes[index]; !write.IsDeleted {
-			l.addFilterKey([]byte(write.Key))
+		write := &writes[index]
+		if write.ReplacedSize = rowtable.UnknownSize; !write.IsDeleted {
+			l.addFilterKey(write.GetKey())
 		}
 	}
-	r := newRun(writes, nil) // Finish overwrites the header
-	l.runs, l.runBytes, l.longestValueBytes = append(l.runs, r), l.runBytes+len(r.data), max(l.longestValueBytes, r.longestValueBytes)
-	limitBytes := min(l.generation.store.options.Cache.getRunLimit(l.longestValueBytes)/2, maxLayerBytes)
-	if len(l.runs) < maxRunCount && int64(l.runBytes) < limitBytes {
+	g := l.generation
+	g.appendBatch(getSortedWrites(writes), nil)
+	if batchCount, byteCount := g.measureUnflushedBatches(); batchCount < maxUnflushedCount && byteCount < min(g.store.options.Cache.getUnflushedLimit()/2, maxLoadedChangeBytes) {
 		return nil
 	}
-	return l.writeRuns()
+	return l.flushChanges()
 }
 
-func (l *pebbleLoader) writeRuns() error {
-	runs := l.runs
-	l.runs, l.runBytes, l.longestValueBytes = nil, 0, 0
-	return l.changes.addRuns(runs)
+// flushChanges also returns the error of an earlier merge.
+func (l *fileLoader) flushChanges() error {
+	g := l.generation
+	err := g.flushBatches()
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	return errors.Join(err, g.merges.err)
 }
 
-func (l *pebbleLoader) Finish(header []byte) error {
-	l.generation.batchCount.Store(1)
-	headerValue := encodeHeaderValue(1, header)
-	err := l.writer.addRow(headerKey, headerValue, true)
-	if err == nil && len(l.runs)+len(l.changes.tiers) > 0 {
-		l.runs = append(l.runs, newRun(nil, headerValue))
-		err = l.writeRuns()
+func (l *fileLoader) Finish(header []byte) error {
+	defer l.writer.Close()
+	if err := l.flushChanges(); err != nil {
+		return err
 	}
-	layers, mergeErr := l.changes.stopMerges()
-	err = errors.Join(err, mergeErr)
-	for _, writer := range append([]*tableWriter{&l.writer}, layers...) {
-		if err == nil {
-			err = writer.ingestTables()
-		}
+	rows, err := l.writer.GetLayer()
+	if err != nil {
+		return err
 	}
-	l.isFinished = err == nil
-	return err
+	defer rows.ReleaseReference()
+	g := l.generation
+	g.store.stateMutex.Lock()
+	defer g.store.stateMutex.Unlock()
+	layers := slices.Clone(g.getView().getFileLayers())
+	g.merges.replaceReservation(layers[:1], nil)
+	layers[0] = rows
+	g.commitLayersLocked(slices.DeleteFunc(layers, (*sortedrun.Layer).IsEmpty), 0, nil)
+	l.isFinished, l.header = true, bytes.Clone(header)
+	return nil
 }
 
-func (l *pebbleLoader) Install() error {
+func (l *fileLoader) Install() error {
 	g := l.generation
 	if g == nil || !l.isFinished {
 		return errors.New("loader is unfinished, installed or discarded")
 	}
 	s := g.store
+	defer s.chargeFileIndexes(g)
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
+	if g.merges.err != nil {
+		return g.merges.err
+	}
 	// After an error the state file may name either generation, so the store cannot continue.
-	s.stopOnError(s.writeState(directoryState{g.number, g.batchCount.Load()}))
+	s.stopOnError(s.writeState(newDirectoryState(g.number, l.header, g.getView().getFileLayers())))
 	previous := s.replaceCurrent(g)
 	s.clearTableLocked()
 	s.table.SetFilter(l.filter)
 	s.startWarmUp(s.stopOnError)
+	g.startMergesLocked()
 	previous.isObsolete.Store(true)
+	previous.stopWorkers()
 	s.background.Go(previous.releaseReference)
 	l.generation = nil
 	return nil
 }
 
-func (l *pebbleLoader) Discard() {
+func (l *fileLoader) Discard() {
 	if g := l.generation; g != nil {
-		// The tables are deleted whether or not they are complete.
-		_ = l.writer.closeTable()
-		_, _ = l.changes.stopMerges()
+		l.writer.Close()
 		l.filter.Clear()
 		g.isObsolete.Store(true)
 		g.releaseReference()

@@ -13,12 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // addChangeLayer adds enough batches to fill one layer. The first has writes.
 func addChangeLayer(loader Loader, writes []Write) error {
-	for range maxRunCount {
+	for range maxUnflushedCount {
 		if err := loader.AddChanges(writes); err != nil {
 			return err
 		}
@@ -27,8 +28,8 @@ func addChangeLayer(loader Loader, writes []Write) error {
 	return nil
 }
 
-func TestChangesOfLongTransferLeaveFewSublevels(t *testing.T) {
-	const layerCount, maxSublevelCount = 60, 3 * 7 // three tiers
+func TestChangesOfLongTransferLeaveFewLayers(t *testing.T) {
+	const layerCount = 3 * mergeFanIn
 	disk, model, random := disktest.New(1), map[string]string{}, rand.New(rand.NewPCG(1, 2))
 	s := openCachedStore(t, disk, testDirectory, nil)
 	loader, err := s.NewLoader()
@@ -52,11 +53,8 @@ func TestChangesOfLongTransferLeaveFewSublevels(t *testing.T) {
 	}
 	testutil.RequireNoError(t, loader.Finish([]byte("header")))
 	testutil.RequireNoError(t, loader.Install())
-	if count := countSublevels(s); count > maxSublevelCount {
-		t.Errorf("level 0 has %d sublevels, expected at most %d", count, maxSublevelCount)
-	}
-	if paths := disk.ListFiles(t, testDirectory+"/"+generationNumber(2).getName(), "loaded-"); len(paths) > 0 {
-		t.Errorf("the tables %q were neither ingested nor deleted", paths)
+	if count := countFileLayers(t, s); count > mergeFanIn {
+		t.Errorf("the store has %d layers, expected at most %d", count, mergeFanIn)
 	}
 	testutil.RequireNoError(t, runUntilFailure(disk.Clone(0), func(recovered Store, header []byte) {
 		if rows, expected := listRows(recovered, "", "z"), listModelRows(model, "", "z"); !slices.Equal(rows, expected) || string(header) != "header" {
@@ -65,32 +63,15 @@ func TestChangesOfLongTransferLeaveFewSublevels(t *testing.T) {
 	}))
 }
 
-func TestMergeReadsEveryTableOfItsLayers(t *testing.T) {
-	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
-	loader, err := s.NewLoader()
-	testutil.RequireNoError(t, err)
-	defer loader.Discard()
-	loader.(*pebbleLoader).generation.scheduler.spans.boundaries.Store(&[][]byte{appendRowKey(nil, "b")})
-	model := map[string]string{}
-	for layerIndex := range 2 * mergeFanIn { // The last one waits for the first merge.
-		writes := []Write{{Key: fmt.Sprint("a", layerIndex)}, {Key: fmt.Sprint("b", layerIndex)}}
-		model[writes[0].Key], model[writes[1].Key] = "", ""
-		testutil.RequireNoError(t, addChangeLayer(loader, writes))
-	}
-	testutil.RequireNoError(t, errors.Join(loader.Finish(nil), loader.Install()))
-	if rows, expected := listRows(s, "", "z"), listModelRows(model, "", "z"); !slices.Equal(rows, expected) {
-		t.Errorf("the store has rows %q, expected %q", rows, expected)
-	}
-}
-
 func TestFailedMergeFailsLoader(t *testing.T) {
 	disk := disktest.New(1)
 	loader, err := openCachedStore(t, disk, testDirectory, nil).NewLoader()
 	testutil.RequireNoError(t, err)
 	defer loader.Discard()
-	disk.FailReads(func(operation errorfs.Op) bool { return strings.Contains(operation.Path, "loaded-") })
+	disk.FailReads(func(operation errorfs.Op) bool { return strings.Contains(operation.Path, sortedrun.FilePrefix) })
 	for layerCount := 0; layerCount < 2*mergeFanIn && err == nil; layerCount++ {
-		err = addChangeLayer(loader, nil)
+		err = addChangeLayer(loader, []Write{{Key: "key"}})
+		loader.(*fileLoader).generation.workers.Wait()
 	}
 	if !errors.Is(err, syscall.EIO) {
 		t.Errorf("AddChanges returned %v, expected EIO", err)

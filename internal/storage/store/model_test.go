@@ -33,7 +33,7 @@ func listModelRows(model map[string]string, from, to string) (rows []string) {
 func TestStoreMatchesMapDuringFlushesAndAfterEviction(t *testing.T) {
 	const batchCount = 1500
 	disk, model, random := disktest.New(1), map[string]string{}, rand.New(rand.NewPCG(1, 1))
-	s := openCachedStore(t, disk, testDirectory, newTestCache(t, 128<<10))
+	s := openCachedStore(t, disk, testDirectory, NewCache(128<<10))
 	var flushes sync.WaitGroup
 	var isFlushing atomic.Bool
 	snapshot, snapshotRows := s.NewSnapshot(), []string(nil)
@@ -48,7 +48,7 @@ func TestStoreMatchesMapDuringFlushesAndAfterEviction(t *testing.T) {
 			writes = append(writes, write)
 		}
 		s.Apply(writes, nil)
-		if batchIndex > maxRunCount/2+10 && batchIndex%7 == 0 && !isFlushing.Swap(true) {
+		if batchIndex > maxUnflushedCount/2+10 && batchIndex%7 == 0 && !isFlushing.Swap(true) {
 			flushes.Go(func() { s.Flush(); isFlushing.Store(false) })
 		}
 		from, to := formatKey(random.IntN(rowCount)), formatKey(random.IntN(rowCount))

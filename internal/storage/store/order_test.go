@@ -69,7 +69,7 @@ func TestBoundedScanCountsTombstones(t *testing.T) {
 	for index := range rowCount {
 		s.Apply([]Write{{Key: formatKey(index), IsDeleted: true}}, nil)
 	}
-	for _, location := range []string{"runs", "Pebble"} {
+	for _, location := range []string{"memory", "files"} {
 		if nextKey := string(s.ScanBounded(nil, nil, 10, nil)); nextKey <= formatKey(9) || nextKey > formatKey(10) {
 			t.Fatalf("a scan of 10 tombstones in %s continues at %q", location, nextKey)
 		}

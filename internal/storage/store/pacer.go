@@ -2,12 +2,9 @@ package store
 
 import (
 	"math"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -23,7 +20,7 @@ const (
 	minPause = 20 * time.Millisecond
 )
 
-// compactionDebt is the size of the fullest level, or the depth of level 0, relative to that at which a compaction is due.
+// compactionDebt is 1 when a merge becomes due, and rises as it falls behind.
 type compactionDebt float64
 
 // computeRate returns the bytes a second of a compaction. The rate grows exponentially with the debt,
@@ -66,22 +63,4 @@ func (p *pacer) waitForBytes(byteCount int64) {
 		case <-p.stop:
 		}
 	}
-}
-
-// pacedFileSystem paces the goroutine on which Pebble deletes tables, because a file system may discard
-// the freed blocks synchronously. Pebble's own pacing would delay Close.
-type pacedFileSystem struct {
-	vfs.FS
-	pacer *pacer
-}
-
-func (f pacedFileSystem) Unwrap() vfs.FS { return f.FS }
-
-func (f pacedFileSystem) Remove(path string) error {
-	if strings.HasSuffix(path, tableSuffix) {
-		if information, err := f.Stat(path); err == nil {
-			defer f.pacer.waitForBytes(information.Size())
-		}
-	}
-	return f.FS.Remove(path)
 }

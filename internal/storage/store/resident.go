@@ -1,12 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 // maxQueuedFills bounds the fills that wait for writeMutex. Further ones are dropped.
@@ -25,64 +28,82 @@ type tableFill struct {
 // residentRows is the store's row table. Outside Apply, each row in it equals that in the current generation.
 type residentRows struct {
 	table *rowtable.Table
-	// writeMutex is held to change the rows in Pebble or the table. It is locked before stateMutex.
+	// writeMutex is held to change the rows in the layers or the table. It is locked before stateMutex.
 	writeMutex sync.Mutex
 	// fills waits for the next holder of writeMutex.
 	fills chan tableFill
 	// diskReadCount counts the point reads that the table could not answer.
 	diskReadCount atomic.Uint64
-	// tokenIndexBytes takes up to three quarters of the table's share of the cache.
-	tokenIndexBytes atomic.Int64
+	// The indexes take up to three quarters of the table's share of the cache.
+	tokenIndexBytes, fileIndexBytes atomic.Int64
+	// batchCount rises, under writeMutex, once the layers have a further batch.
+	batchCount atomic.Uint64
 	// clearCount rises, under writeMutex, when the table is cleared. That ends a warm-up.
 	clearCount atomic.Uint64
 }
 
-func (s *pebbleStore) IsResident() bool { return s.table.IsComplete() }
+func (s *fileStore) IsResident() bool { return s.table.IsComplete() }
 
-func (s *pebbleStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
+func (s *fileStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
 	if isIndexKey(s, key) {
 		return buffer, false, false
 	}
 	return s.table.Get(buffer, key)
 }
 
-func isIndexKey[Key string | []byte](s *pebbleStore, key Key) bool {
+func isIndexKey[Key string | []byte](s *fileStore, key Key) bool {
 	return len(key) > 0 && key[0] != 0 && (key[0] == s.options.IndexPrefix || key[0] == s.options.manifestPrefix)
 }
 
-func (s *pebbleStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte {
+func (s *fileStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte {
 	return s.table.ResolveRows(buffer, rows)
 }
 
-func (s *pebbleStore) SelectEvicted(keys [][]byte) [][]byte { return s.table.SelectEvicted(keys) }
+func (s *fileStore) SelectEvicted(keys [][]byte) [][]byte { return s.table.SelectEvicted(keys) }
 
-func (s *pebbleStore) updateTableLimit() {
+func (s *fileStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	limit := s.options.Cache.getTableLimit()
-	s.table.SetLimit(max(limit-s.tokenIndexBytes.Load(), limit/4), limit/2)
+	s.table.SetLimit(max(limit-s.countIndexBytes(), limit/4), limit/2)
 }
 
-// updateTableLocked applies the writes outside the index to the table. It needs writeMutex.
-func (s *pebbleStore) updateTableLocked(g *generation, writes []Write) {
-	reader := rowReader{generation: g}
-	defer reader.closeIterator()
+// chargeFileIndexes follows a change of the layers in files.
+func (s *fileStore) chargeFileIndexes(g *generation) {
+	if size := sortedrun.MeasureLayers(g.getView().getFileLayers()...).IndexBytes; s.fileIndexBytes.Swap(size) != size {
+		s.updateTableLimit()
+	}
+}
+
+func (r *residentRows) countIndexBytes() int64 {
+	return r.tokenIndexBytes.Load() + r.fileIndexBytes.Load()
+}
+
+// updateTableLocked applies the writes outside the index to the table, and sets the ReplacedSize of all. It needs writeMutex.
+func (s *fileStore) updateTableLocked(writes []Write) {
+	snapshot, lengths := s.acquireSnapshot(), &s.options.Cache.lengths
+	defer snapshot.Close()
 	for start, end := 0, 0; start < len(writes); start = end + 1 {
 		for end = start; end < len(writes) && !isIndexKey(s, writes[end].Key); {
 			end++
 		}
 		if end > start {
-			s.table.Apply(writes[start:end], reader.hasRow)
+			s.table.Apply(writes[start:end], snapshot.measureRow)
+		}
+		if end < len(writes) {
+			writes[end].ReplacedSize = codec.SelectFlag(!writes[end].IsInsertion, rowtable.UnknownSize)
 		}
 	}
-	s.options.Cache.recordLengths(writes) // after the reader, which needs the previous lengths
-	if s.table.HasEvicted() {
-		s.options.Cache.growBlockCache()
+	for index := 0; index < len(writes) && !lengths.IsEmpty(); index++ {
+		if write := &writes[index]; write.ReplacedSize == rowtable.UnknownSize {
+			write.ReplacedSize = cmp.Or(uint32(lengths.GetRowLength(write.GetKey())), rowtable.UnknownSize)
+		}
 	}
+	s.options.Cache.recordLengths(writes)
 }
 
 // submitFill caches rows in the table now or before the next batch. It does not wait for writeMutex.
-func (s *pebbleStore) submitFill(fill tableFill) {
+func (s *fileStore) submitFill(fill tableFill) {
 	select {
 	case s.fills <- fill:
 	default:
@@ -94,25 +115,26 @@ func (s *pebbleStore) submitFill(fill tableFill) {
 }
 
 // applyFillsLocked caches the queued rows that no later batch wrote. It drops a fill if one of those batches
-// is no longer a run. It needs writeMutex.
-func (s *pebbleStore) applyFillsLocked() {
-	var rowKey []byte
+// is no longer in memory. It needs writeMutex.
+func (s *fileStore) applyFillsLocked() {
 	for range len(s.fills) {
-		fill := <-s.fills
-		if fill.clearCount != s.clearCount.Load() {
-			continue
+		if fill := <-s.fills; fill.clearCount == s.clearCount.Load() {
+			s.applyFillLocked(fill)
 		}
-		g := s.acquireCurrent()
-		runs, laterCount := g.getRuns(nil), int(g.batchCount.Load()-fill.batchCount)
-		if g.releaseReference(); laterCount > len(runs) {
-			continue
-		}
-		s.table.CacheRows(slices.DeleteFunc(fill.rows, func(row Write) bool {
-			rowKey = appendRowKey(rowKey[:0], row.Key)
-			_, _, isStale := findInRuns(runs[len(runs)-laterCount:], rowKey)
-			return isStale
-		}))
 	}
+}
+
+func (s *fileStore) applyFillLocked(fill tableFill) {
+	snapshot := s.acquireSnapshot()
+	defer snapshot.Close()
+	layers, laterCount := snapshot.getMemoryLayers(), int(s.batchCount.Load()-fill.batchCount)
+	if laterCount > len(layers) {
+		return
+	}
+	s.table.CacheRows(slices.DeleteFunc(fill.rows, func(row Write) bool {
+		isStale, _ := sortedrun.VisitRow(layers[len(layers)-laterCount:], row.GetKey(), func(sortedrun.Row) {}) // reads no file
+		return isStale
+	}))
 }
 
 // clearTableLocked needs writeMutex.

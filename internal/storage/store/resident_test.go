@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -22,13 +23,7 @@ func openCachedStore(t *testing.T, disk *disktest.Disk, directory string, cache 
 	return s
 }
 
-func newTestCache(t *testing.T, sizeBytes int64) *Cache {
-	cache := NewCache(sizeBytes)
-	t.Cleanup(cache.Close)
-	return cache
-}
-
-// countKnownRows requires every answer of GetResident to equal that of Pebble.
+// countKnownRows requires every answer of GetResident to equal that of the layers.
 func countKnownRows(t *testing.T, s Store) (knownCount int) {
 	t.Helper()
 	for index := range rowCount {
@@ -40,7 +35,7 @@ func countKnownRows(t *testing.T, s Store) (knownCount int) {
 		})
 		if value, exists, isKnown := s.GetResident(nil, []byte(formatKey(index))); isKnown {
 			if knownCount++; exists != isExpected || !bytes.Equal(value, expected) {
-				t.Fatalf("row %d is %.8q (exists: %t) in memory and %.8q (%t) in Pebble", index, value, exists, expected, isExpected)
+				t.Fatalf("row %d is %.8q (exists: %t) in memory and %.8q (%t) in the layers", index, value, exists, expected, isExpected)
 			}
 		}
 	}
@@ -59,7 +54,7 @@ func buildLargeStore(t *testing.T) *disktest.Disk {
 func TestOpenLoadsEveryRowThatFits(t *testing.T) {
 	disk := buildLargeStore(t)
 	for sizeBytes, expectsResident := range map[int64]bool{64 << 20: true, 8 << 20: false} {
-		s := openCachedStore(t, disk.Clone(100), testDirectory, newTestCache(t, sizeBytes))
+		s := openCachedStore(t, disk.Clone(100), testDirectory, NewCache(sizeBytes))
 		testutil.WaitUntil(t, "the warm-up ends", func() bool { return s.IsResident() == expectsResident })
 		if knownCount := countKnownRows(t, s); knownCount == 0 || knownCount == rowCount != expectsResident {
 			t.Fatalf("%d rows are known with a cache of %d bytes", knownCount, sizeBytes)
@@ -70,7 +65,7 @@ func TestOpenLoadsEveryRowThatFits(t *testing.T) {
 func TestFault04WarmUpReportsCorruptedRow(t *testing.T) {
 	testutil.SkipIfShort(t)
 	disk := buildLargeStore(t)
-	table := disk.ListFiles(t, generationPath, ".sst")[0]
+	table := disk.ListFiles(t, generationPath, sortedrun.FilePrefix)[0]
 	disk.FlipBit(t, table, largeValueSize/2)
 	late := disk.Clone(100)
 	for range 2 { // the failed Open unlocks the directory
@@ -78,7 +73,7 @@ func TestFault04WarmUpReportsCorruptedRow(t *testing.T) {
 			t.Fatalf("Open returned %v, expected ErrDamaged", err)
 		}
 	}
-	cache, failures := newTestCache(t, 64<<20), make(chan error, 2)
+	cache, failures := NewCache(64<<20), make(chan error, 2)
 	cache.warmUpDeadline = time.Now()
 	if _, _, err := Open(testDirectory, Options{FileSystem: late, Cache: cache, OnFailure: func(err error) { failures <- err }}); err != nil {
 		failures <- err
@@ -89,7 +84,7 @@ func TestFault04WarmUpReportsCorruptedRow(t *testing.T) {
 }
 
 func TestWritesDuringWarmUpAreNotLost(t *testing.T) {
-	cache := newTestCache(t, 64<<20)
+	cache := NewCache(64 << 20)
 	cache.warmUpDeadline = time.Now()
 	s := openCachedStore(t, buildLargeStore(t), testDirectory, cache)
 	for version := byte(2); !s.IsResident(); version++ {
@@ -116,7 +111,7 @@ func TestInstallReplacesTheResidentRows(t *testing.T) {
 }
 
 func TestGetManyCachesRowsButNeverStaleOnes(t *testing.T) {
-	s := openCachedStore(t, buildLargeStore(t), testDirectory, newTestCache(t, 8<<20))
+	s := openCachedStore(t, buildLargeStore(t), testDirectory, NewCache(8<<20))
 	key := formatKey(rowCount - 1) // the warm-up stopped before it
 	s.GetMany([]string{key}, func(int, []byte, bool) bool {
 		s.Apply([]Write{{Key: key, IsDeleted: true}}, nil)
@@ -132,7 +127,7 @@ func TestGetManyCachesRowsButNeverStaleOnes(t *testing.T) {
 }
 
 func TestStoresDivideTheCache(t *testing.T) {
-	disk, cache := buildLargeStore(t), newTestCache(t, 24<<20)
+	disk, cache := buildLargeStore(t), NewCache(18<<20)
 	first := openCachedStore(t, disk, testDirectory, cache)
 	testutil.WaitUntil(t, "the first store is resident", first.IsResident)
 	var opening sync.WaitGroup
@@ -146,18 +141,15 @@ func TestStoresDivideTheCache(t *testing.T) {
 	}
 }
 
-func TestTableHasTheBlockCachesMemoryUntilAnEviction(t *testing.T) {
+func TestStatisticsCountRowsAndFileIndexes(t *testing.T) {
 	const sizeBytes = 1 << 30
-	disk, cache := disktest.New(1), newTestCache(t, sizeBytes)
-	s := openCachedStore(t, disk, testDirectory, cache)
+	s := openCachedStore(t, disktest.New(1), testDirectory, NewCache(sizeBytes))
 	applyVersion(s, 1, 1000)
-	statistics := s.GetStatistics()
-	if !statistics.IsResident || statistics.MemoryBytes < rowCount*1000 || statistics.MemoryLimitBytes != sizeBytes-residentBlockCacheBytes {
-		t.Fatalf("before the eviction, the statistics are %+v", statistics)
+	before := s.GetStatistics()
+	if !before.IsResident || before.MemoryBytes < rowCount*1000 || before.MemoryLimitBytes != sizeBytes {
+		t.Fatalf("before the flush, the statistics are %+v", before)
 	}
-	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 4<<20)}}, nil)
-	applyVersion(s, 2, 1000)
-	if statistics = s.GetStatistics(); statistics.IsResident || statistics.MemoryLimitBytes != sizeBytes-preferredBlockCacheBytes {
-		t.Fatalf("after the eviction, the statistics are %+v", statistics)
+	if s.Flush(); s.GetStatistics().MemoryBytes <= before.MemoryBytes {
+		t.Fatalf("after the flush, the statistics are %+v", s.GetStatistics())
 	}
 }

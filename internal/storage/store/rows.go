@@ -1,54 +1,73 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"bytes"
 
-// rowPrefix starts the Pebble key of every row. The header sorts after the rows.
-const rowPrefix = 'r'
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/rowtable"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
+)
 
-var headerKey = []byte{rowPrefix + 1}
+// copyLookahead is how many writes ahead appendBatch prefetches their values.
+const copyLookahead = 8
 
-func appendRowKey[Key string | []byte](buffer []byte, key Key) []byte {
-	return append(append(buffer, rowPrefix), key...)
+// unflushedBatch describes a layer in memory.
+type unflushedBatch struct {
+	header    []byte
+	byteCount int
 }
 
-func (s *pebbleStore) Apply(writes []Write, header []byte) {
+func (s *fileStore) Apply(writes []Write, header []byte) {
+	s.applySorted(getSortedWrites(writes), header)
+}
+
+func (s *fileStore) applySorted(writes []Write, header []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
-	r := newRun(writes, encodeHeaderValue(g.batchCount.Load()+1, header))
 	s.writeMutex.Lock()
 	s.applyFillsLocked()
-	s.updateTableLocked(g, writes) // reads the rows as they are before the run
-	fillRatio := g.appendRun(r)
-	g.batchCount.Add(1)
+	s.updateTableLocked(writes) // reads the rows as they are before the batch
+	g.appendBatch(writes, header)
+	s.batchCount.Add(1)
 	s.writeMutex.Unlock()
-	g.boundRuns(fillRatio)
+	g.boundUnflushedBatches()
 }
 
-type pebbleSnapshot struct {
-	generation *generation
-	snapshot   *pebble.Snapshot
-	runs       []*run
+// convertWrite sets row to write, whose ReplacedSize must be set.
+func convertWrite(write *Write, row *sortedrun.Row) {
+	row.Key, row.Value, row.IsDeleted, row.ReplacedSize = write.GetKey(), write.Value, write.IsDeleted, write.ReplacedSize
+	if row.ReplacedSize == rowtable.UnknownSize {
+		row.ReplacedSize = rowtable.MeasureRow(len(row.Key), len(row.Value))
+	}
 }
 
-func (s *pebbleStore) NewSnapshot() Snapshot {
-	g := s.acquireCurrent()
-	snapshot := &pebbleSnapshot{generation: g}
-	snapshot.runs = g.getRuns(func() { snapshot.snapshot = g.database.NewSnapshot() })
-	return snapshot
+// appendBatch adds a layer in memory with a copy of writes, which are sorted.
+func (g *generation) appendBatch(writes []Write, header []byte) {
+	maxBytes := 0
+	for index := range writes {
+		maxBytes += sortedrun.ComputeMaxSize(len(writes[index].Key), len(writes[index].Value))
+	}
+	writer, row := g.store.chunks.NewWriter(len(writes), maxBytes), sortedrun.Row{}
+	for index := range writes {
+		cacheline.PrefetchSlice(writes[min(index+copyLookahead, len(writes)-1)].Value)
+		convertWrite(&writes[index], &row)
+		writer.AddRow(&row)
+	}
+	layer, byteCount := writer.FinishLayer()
+	defer layer.ReleaseReference()
+	g.viewMutex.Lock()
+	previous := g.view
+	g.view = newView(append(previous.layers, layer), previous.fileLayerCount) // Only the current view is appended to.
+	g.unflushed = append(g.unflushed, unflushedBatch{bytes.Clone(header), byteCount})
+	g.viewMutex.Unlock()
+	previous.releaseReference()
 }
 
-func (s *pebbleSnapshot) openIterator(options *pebble.IterOptions) (*pebble.Iterator, []*run, error) {
-	iterator, err := s.snapshot.NewIter(options)
-	return iterator, s.runs, err
-}
-
-func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	_, err := scanRows(s.openIterator, from, to, noKeyLimit, visit)
-	s.generation.store.stopOnError(err)
-}
-
-func (s *pebbleSnapshot) Close() {
-	s.generation.store.stopOnError(s.snapshot.Close())
-	s.generation.scheduler.recheckGarbage()
-	s.generation.releaseReference()
+func (g *generation) measureUnflushedBatches() (batchCount int, byteCount int64) {
+	g.viewMutex.Lock()
+	defer g.viewMutex.Unlock()
+	for index := range g.unflushed {
+		byteCount += int64(g.unflushed[index].byteCount)
+	}
+	return len(g.unflushed), byteCount
 }

@@ -2,98 +2,49 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 // noKeyLimit lets a scan examine any number of keys.
 const noKeyLimit = math.MaxInt
 
-type iteratorOpener func(*pebble.IterOptions) (*pebble.Iterator, []*run, error)
-
-func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
+func (s *fileStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	s.stopOnError(s.scanCurrent(from, to, visit))
 }
 
-func (s *pebbleStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
-	g := s.acquireCurrent()
-	defer g.releaseReference()
-	_, err := scanRows(g.openIterator, from, to, noKeyLimit, visit)
+func (s *fileStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
+	snapshot := s.acquireSnapshot()
+	defer snapshot.Close()
+	_, err := snapshot.scanRows(from, to, noKeyLimit, visit)
 	return err
 }
 
-func (s *pebbleStore) ScanBounded(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte) {
-	g := s.acquireCurrent()
-	defer g.releaseReference()
-	nextKey, err := scanRows(g.openIterator, from, to, keyLimit, visit)
+func (s *fileStore) ScanBounded(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte) {
+	snapshot := s.acquireSnapshot()
+	defer snapshot.Close()
+	nextKey, err := snapshot.scanRows(from, to, keyLimit, visit)
 	s.stopOnError(err)
 	return nextKey
 }
 
-func (g *generation) openIterator(options *pebble.IterOptions) (iterator *pebble.Iterator, runs []*run, err error) {
-	runs = g.getRuns(func() { iterator, err = g.database.NewIter(options) })
-	return iterator, runs, err
+// Scan implements Snapshot.
+func (s fileSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	_, err := s.scanRows(from, to, noKeyLimit, visit)
+	s.generation.store.stopOnError(err)
 }
 
-// iteratorBudget pauses an iterator after a number of keys, deleted ones included. Pebble skips tombstones inside
-// one call. But it passes each key to SkipPoint, and compares the next one with the limit of NextWithLimit.
-type iteratorBudget struct {
-	remainingCount int
-	limit          [1]byte // above every row until the budget is spent, and then below
-	nextKey        []byte  // the successor of the last key within the budget, once that is spent
-}
-
-func (b *iteratorBudget) countKey(key []byte) (shouldSkip bool) {
-	if b.remainingCount--; b.remainingCount == 0 {
-		b.limit[0], b.nextKey = 0, append(bytes.Clone(key), 0)
-	}
-	return false
-}
-
-// scanRows merges the rows of an iterator with the runs that override them. See Store.ScanBounded.
-func scanRows(openIterator iteratorOpener, from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte, err error) {
-	options := pebble.IterOptions{LowerBound: appendRowKey(nil, from), UpperBound: headerKey}
-	if to != nil {
-		if bytes.Compare(from, to) >= 0 {
-			return nil, nil
+// scanRows implements Store.ScanBounded.
+func (v *view) scanRows(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte, err error) {
+	merger := sortedrun.NewMerger(v.layers, from, to)
+	for row := &merger.Row; merger.Advance(); keyLimit-- {
+		if keyLimit == 0 {
+			nextKey = bytes.Clone(row.Key)
 		}
-		options.UpperBound = appendRowKey(nil, to)
-	}
-	budget := iteratorBudget{remainingCount: keyLimit, limit: [1]byte(headerKey)}
-	var limit []byte
-	if keyLimit != noKeyLimit {
-		options.SkipPoint, limit = budget.countKey, budget.limit[:]
-	}
-	iterator, runs, err := openIterator(&options)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = cmp.Or(err, iterator.Close()) }()
-	merger := newRunMerger(runs, options.LowerBound)
-	for state := iterator.SeekGEWithLimit(options.LowerBound, limit); iterator.Error() == nil; {
-		switch {
-		case state == pebble.IterValid && (merger.nextKey == nil || bytes.Compare(iterator.Key(), merger.nextKey) < 0):
-			if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[1:], value) {
-				return nil, err
-			}
-			state = iterator.NextWithLimit(limit)
-		case state == pebble.IterAtLimit && !merger.hasKeyBelow(budget.nextKey):
-			return budget.nextKey[1:], nil
-		case !merger.hasKeyBelow(options.UpperBound):
-			return nil, nil
-		case keyLimit == 0:
-			return bytes.Clone(merger.nextKey[1:]), nil
-		default:
-			key, value, exists := merger.popRow()
-			if keyLimit--; exists && !visit(key[1:], value) {
-				return nil, nil
-			}
-			if state == pebble.IterValid && bytes.Equal(iterator.Key(), key) {
-				state = iterator.NextWithLimit(limit)
-			}
+		if keyLimit == 0 || !row.IsDeleted && !visit(row.Key, row.Value) {
+			break
 		}
 	}
-	return nil, iterator.Error()
+	return nextKey, merger.Close()
 }

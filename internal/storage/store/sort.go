@@ -30,7 +30,19 @@ type writeSorter struct {
 
 var writeSorters = sync.Pool{New: func() any { return new(writeSorter) }}
 
-// SortWrites sorts writes by key in place, and returns them with only the last write of each key.
+func compareKeys(a, b Write) int { return strings.Compare(a.Key, b.Key) }
+
+// getSortedWrites returns writes if their keys ascend strictly, and otherwise a sorted copy.
+func getSortedWrites(writes []Write) []Write {
+	for index := 1; index < len(writes); index++ {
+		if writes[index-1].Key >= writes[index].Key {
+			return SortWrites(slices.Clone(writes))
+		}
+	}
+	return writes
+}
+
+// SortWrites sorts writes by key in place, and returns them with only the last write of each key. That gets the IsInsertion of the first.
 func SortWrites(writes []Write) []Write {
 	s := writeSorters.Get().(*writeSorter)
 	defer writeSorters.Put(s)
@@ -47,6 +59,8 @@ func SortWrites(writes []Write) []Write {
 	for index := range writes {
 		if index+1 == len(writes) || writes[index].Key != writes[index+1].Key {
 			distinct = append(distinct, writes[index])
+		} else {
+			writes[index+1].IsInsertion = writes[index].IsInsertion
 		}
 	}
 	clear(writes[len(distinct):])

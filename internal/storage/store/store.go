@@ -1,6 +1,6 @@
 // Package store keeps the checkpointed rows of one partition: an ordered map whose batches become
-// durable atomically and in order, but only some time after they are applied. Pebble holds the rows on disk
-// and in order, and a memory-resident table answers point reads.
+// durable atomically and in order, but only some time after they are applied. A stack of sorted layers holds
+// the rows on disk, and a memory-resident table answers point reads.
 //
 // Reads and writes return no error. When one fails, the store calls Options.OnFailure and blocks
 // the calling goroutine forever, so that no reply can be derived from a failed operation.
@@ -37,7 +37,7 @@ type Scanner interface {
 // version of each row.
 type Store interface {
 	Scanner
-	// ScanBounded is like Scan, but examines at most twice keyLimit keys, deleted ones included. If that ends the scan,
+	// ScanBounded is like Scan, but examines at most keyLimit keys, deleted ones included. If that ends the scan,
 	// it returns a key above from at which to continue. keyLimit must be positive.
 	ScanBounded(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte)
 	// GetResident appends the value of key to buffer, without I/O or waiting for Apply. If isKnown is
@@ -51,13 +51,13 @@ type Store interface {
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.
 	GetStatistics() Statistics
-	// Get returns a copy of the value of key. It reads Pebble if the answer is not in memory.
+	// Get returns a copy of the value of key. It reads the disk if the answer is not in memory.
 	Get(key string) (value []byte, exists bool)
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
-	// It reads Pebble, faster for sorted keys, and caches the rows.
+	// It reads the layers, and caches the rows.
 	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
 	// Apply atomically applies writes and replaces the header. It retains neither. The keys must be
-	// distinct, and sorted ones are applied faster.
+	// distinct, and sorted ones are applied faster. It overwrites their ReplacedSize.
 	Apply(writes []Write, header []byte)
 	// Flush makes every applied batch durable. It reports false if the store is closed.
 	Flush() bool

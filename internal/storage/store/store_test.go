@@ -83,7 +83,6 @@ func runWithCache(disk *disktest.Disk, cacheBytes int64, use func(s Store, heade
 	results := make(chan error, 2)
 	go func() {
 		s, header, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, OnFailure: func(err error) { results <- err }})
-		cache.Close()
 		if err == nil {
 			use(s, header)
 			err = s.Close()
@@ -141,30 +140,30 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 	}
 }
 
-// Batches of up to 1.2 MiB overflow the runs, so the store ingests them by itself.
+// Batches of up to 1.2 MiB reach the limit of unflushed bytes, so the store flushes them by itself.
 func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) {
 	runForEachWritePath(t, checkPowerLossDuringAutomaticFlushes)
 }
 
 // streamedStore applies each batch as ApplyStreamed does.
-type streamedStore struct{ *pebbleStore }
+type streamedStore struct{ *fileStore }
 
 func (s streamedStore) Apply(writes []Write, header []byte) {
-	s.ingestBatch(writes, header, func(write Write) []byte { return write.Value })
+	s.streamBatch(writes, header, func(write Write) []byte { return write.Value })
 }
 
-// runForEachWritePath uses caches whose runs are limited to minRunBytes. check writes to the result of wrapStore.
+// runForEachWritePath uses caches whose unflushed batches are limited to minUnflushedBytes. check writes to the result of wrapStore.
 func runForEachWritePath(t *testing.T, check func(t *testing.T, cacheBytes int64, wrapStore func(Store) Store)) {
 	keepStore := func(s Store) Store { return s }
-	t.Run("resident", func(t *testing.T) { check(t, minRunBytes*4/3, keepStore) })
+	t.Run("resident", func(t *testing.T) { check(t, minUnflushedBytes, keepStore) })
 	t.Run("evicted", func(t *testing.T) { check(t, 1, keepStore) })
-	t.Run("streamed", func(t *testing.T) { check(t, 1, func(s Store) Store { return streamedStore{s.(*pebbleStore)} }) })
+	t.Run("streamed", func(t *testing.T) { check(t, 1, func(s Store) Store { return streamedStore{s.(*fileStore)} }) })
 }
 
 func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
 	disk, images := disktest.New(1), make(chan *disktest.Disk, 4096)
 	disk.SetHook(func(operation errorfs.Op) error {
-		if operation.Kind != errorfs.OpFileWrite || strings.Contains(operation.Path, "MANIFEST") {
+		if operation.Kind != errorfs.OpFileWrite || strings.Contains(operation.Path, stateFileName) {
 			images <- disk.Clone(50)
 		}
 		return nil
@@ -214,26 +213,34 @@ func TestFault04BitFlipNeverYieldsWrongRows(t *testing.T) {
 		name       string
 		cacheBytes int64
 	}{{"Get", 1}, {"GetMany", 1}, {"Scan", 1}, {"Get", defaultCacheBytes}} {
-		name, read := testCase.name, readers[testCase.name]
 		for _, path := range append(disk.ListFiles(t, generationPath, ""), testDirectory+"/"+stateFileName) {
-			size, detectedCount := len(disk.ReadFile(t, path)), 0
-			for index := size - 1; index >= 0; index -= 1 + (size-index)/8 {
-				damaged := disk.Clone(100)
-				damaged.FlipBit(t, path, index)
-				if checkDamagedStore(t, damaged, fmt.Sprintf("%s, %s, byte %d", name, path, index), testCase.cacheBytes, read) {
-					detectedCount++
-				}
-			}
-			if size > 0 && detectedCount == 0 && strings.Contains(path, "MANIFEST") {
-				t.Errorf("%s: no bit flip in %s was detected", name, path)
+			if countDetectedBitFlips(t, disk, path, testCase.name, testCase.cacheBytes) == 0 {
+				t.Errorf("%s: no bit flip in %s was detected", testCase.name, path)
 			}
 		}
 	}
 }
 
+// countDetectedBitFlips runs checkDamagedStore for bits throughout the file at path.
+func countDetectedBitFlips(t *testing.T, disk *disktest.Disk, path, readerName string, cacheBytes int64) (detectedCount int) {
+	size := len(disk.ReadFile(t, path))
+	for index := size - 1; index >= 0; index -= 1 + (size-index)/8 {
+		damaged := disk.Clone(100)
+		damaged.FlipBit(t, path, index)
+		if checkDamagedStore(t, damaged, fmt.Sprintf("%s, %s, byte %d", readerName, path, index), cacheBytes, readers[readerName]) {
+			detectedCount++
+		}
+	}
+	return detectedCount
+}
+
 func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 	disk := buildFlushedStore(t)
-	paths := slices.Concat(disk.ListFiles(t, generationPath, ".sst"), disk.ListFiles(t, generationPath, "MANIFEST")[:1], []string{testDirectory + "/" + stateFileName})
+	requireLossesAreDamage(t, disk, append(disk.ListFiles(t, generationPath, ""), testDirectory+"/"+stateFileName))
+}
+
+// requireLossesAreDamage truncates and removes each of paths, and removes the generation.
+func requireLossesAreDamage(t *testing.T, disk *disktest.Disk, paths []string) {
 	requireDamage := func(damaged *disktest.Disk, description string) {
 		if _, _, err := Open(testDirectory, Options{FileSystem: damaged}); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: Open returned %v, expected ErrDamaged", description, err)

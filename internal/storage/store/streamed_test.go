@@ -9,7 +9,7 @@ import (
 )
 
 func TestReadDuringStreamedBatchCachesNoStaleRow(t *testing.T) {
-	s, _, err := OpenWithTokens(testDirectory, Options{FileSystem: disktest.New(1), Cache: newTestCache(t, 64<<20)})
+	s, _, err := OpenWithTokens(testDirectory, Options{FileSystem: disktest.New(1), Cache: NewCache(64 << 20)})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
 	s.Apply([]Write{{Key: "k1", Value: []byte("old")}}, nil)
@@ -25,17 +25,17 @@ func TestReadDuringStreamedBatchCachesNoStaleRow(t *testing.T) {
 	}
 }
 
-func TestStreamedBatchOverridesPendingRun(t *testing.T) {
-	s, _, err := Open(testDirectory, Options{FileSystem: disktest.New(1), Cache: newTestCache(t, 64<<20)})
+func TestStreamedBatchOverridesUnflushedOne(t *testing.T) {
+	s, _, err := Open(testDirectory, Options{FileSystem: disktest.New(1), Cache: NewCache(64 << 20)})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
 	s.Apply([]Write{{Key: "k", Value: []byte("old")}}, nil)
-	g := s.(*pebbleStore).acquireCurrent()
+	g := s.(*fileStore).acquireCurrent()
 	defer g.releaseReference()
-	if runCount := len(g.getRuns(nil)); runCount != 1 {
-		t.Fatalf("%d runs are pending before the streamed batch, expected 1", runCount)
+	if batchCount, _ := g.measureUnflushedBatches(); batchCount != 1 {
+		t.Fatalf("%d batches are unflushed before the streamed batch, expected 1", batchCount)
 	}
-	g.store.ingestBatch([]Write{{Key: "k"}}, nil, func(Write) []byte { return []byte("new") })
+	g.store.streamBatch([]Write{{Key: "k"}}, nil, func(Write) []byte { return []byte("new") })
 	if actual, expected := listRows(s, "k", "l"), listModelRows(map[string]string{"k": "new"}, "k", "l"); !slices.Equal(actual, expected) {
 		t.Fatalf("the rows are %v, expected %v", actual, expected)
 	}

@@ -18,7 +18,7 @@ import (
 // current generation's directory and whose manifest is among the other rows, hidden. It discards tokens at any
 // time after the stored bound has dropped them. IsResident describes only the other rows.
 type TokenStore struct {
-	*pebbleStore
+	*fileStore
 	tokens atomic.Pointer[tokentable.Table]
 	// loaderIndexBytes is the size of the index of a snapshot that is being received.
 	loaderIndexBytes atomic.Int64
@@ -41,7 +41,7 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &TokenStore{pebbleStore: rows.(*pebbleStore), header: bytes.Clone(header)}
+	s := &TokenStore{fileStore: rows.(*fileStore), header: bytes.Clone(header)}
 	var scanErr error
 	scanner := rowformat.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
 		scanErr = errors.Join(scanErr, s.scanCurrent(from, to, visit))
@@ -49,7 +49,7 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 	s.mayHaveLegacyTokens.Store(rowformat.HasLegacyTokens(scanner))
 	var tokens *tokentable.Table
 	if err = scanErr; err == nil {
-		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanCurrent)
+		tokens, err = tokentable.Open(s.options.FileSystem, s.current.files.Path, s.getIndexLimit(0), s.scanCurrent)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), rows.Close()))
@@ -61,7 +61,8 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 
 // getIndexLimit returns the bytes of memory for the index of the current table or that of a loader, given those of the other.
 func (s *TokenStore) getIndexLimit(otherIndexBytes int64) int64 {
-	sharedBytes := s.options.Cache.getTableLimit() / 4 * 3
+	limit := s.options.Cache.getTableLimit()
+	sharedBytes := max(limit/4*3-s.fileIndexBytes.Load(), limit/4)
 	return max(sharedBytes-otherIndexBytes, sharedBytes/2)
 }
 
@@ -94,7 +95,7 @@ func (s *TokenStore) GetResident(buffer, key []byte) (extended []byte, exists, i
 	case s.isAbsentLegacyToken(key):
 		return buffer, false, true
 	}
-	return s.pebbleStore.GetResident(buffer, key)
+	return s.fileStore.GetResident(buffer, key)
 }
 
 func (s *TokenStore) isAbsentLegacyToken(key []byte) bool {
@@ -112,7 +113,7 @@ func (s *TokenStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byt
 			otherRows = append(otherRows, row)
 		}
 	}
-	buffer = s.pebbleStore.ResolveResident(buffer, otherRows)
+	buffer = s.fileStore.ResolveResident(buffer, otherRows)
 	for _, row := range tokenRows {
 		value, isKnown := tokens.GetResident(row.Key)
 		row.IsResolved = isKnown && value == nil
@@ -123,7 +124,7 @@ func (s *TokenStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byt
 // Get implements Store.
 func (s *TokenStore) Get(key string) (value []byte, exists bool) {
 	if !isCompactToken(key) {
-		return s.pebbleStore.Get(key)
+		return s.fileStore.Get(key)
 	}
 	s.readMutex.RLock()
 	defer s.readMutex.RUnlock()
@@ -143,7 +144,7 @@ func (s *TokenStore) GetMany(keys []string, visit func(index int, value []byte, 
 			for end < len(keys) && !isCompactToken(keys[end]) {
 				end++
 			}
-			s.pebbleStore.GetMany(keys[start:end], func(index int, value []byte, exists bool) bool {
+			s.fileStore.GetMany(keys[start:end], func(index int, value []byte, exists bool) bool {
 				shouldContinue = visit(start+index, value, exists)
 				return shouldContinue
 			})
@@ -178,7 +179,7 @@ func (s *TokenStore) splitBatch(writes, otherRows []Write) (batch tokenBatch, ex
 
 // Apply implements Store.
 func (s *TokenStore) Apply(writes []Write, header []byte) {
-	s.applyBatch(writes, header, s.pebbleStore.Apply)
+	s.applyBatch(getSortedWrites(writes), header, s.applySorted)
 }
 
 func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows func([]Write, []byte)) {
@@ -196,7 +197,7 @@ func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows fu
 	applyOtherRows(s.otherRows, header)
 	clear(s.otherRows)
 	s.applyMutex.Unlock()
-	if tokens.NeedsSpill(int(s.options.Cache.getRunLimit(0) / 4)) { // The runs hold a copy, and a spill builds another.
+	if tokens.NeedsSpill(int(s.options.Cache.getUnflushedLimit() / 4)) { // The unflushed batches hold a copy, and a spill builds another.
 		s.spillMutex.Lock()
 		defer s.spillMutex.Unlock()
 		s.spillTokensLocked()
@@ -212,11 +213,11 @@ func (s *TokenStore) spillTokensLocked() {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
 	if manifest := spill.Commit(); len(manifest) > 0 {
-		s.pebbleStore.Apply(manifest, s.header)
+		s.fileStore.Apply(manifest, s.header)
 	}
 }
 
-// Flush implements Store. It spills first, so that few runs reach Pebble as rows of the manifest.
+// Flush implements Store. It spills first, so that few runs reach a layer in files as rows of the manifest.
 func (s *TokenStore) Flush() bool {
 	s.spillMutex.Lock()
 	defer s.spillMutex.Unlock()
@@ -227,7 +228,7 @@ func (s *TokenStore) Flush() bool {
 	s.applyMutex.Lock()
 	cleanup := s.tokens.Load().StartCleanup()
 	s.applyMutex.Unlock()
-	s.pebbleStore.Flush()
+	s.fileStore.Flush()
 	s.stopOnError(cleanup.Finish())
 	s.stopOnError(s.limitIndex())
 	s.chargeIndexToCache()
@@ -248,5 +249,5 @@ func (s *TokenStore) Close() error {
 	case <-closed:
 	case <-s.GetFailureSignal():
 	}
-	return s.pebbleStore.Close()
+	return s.fileStore.Close()
 }

@@ -30,11 +30,11 @@ type tokenLoader struct {
 
 // NewLoader implements Store.
 func (s *TokenStore) NewLoader() (Loader, error) {
-	otherRows, err := s.pebbleStore.NewLoader()
+	otherRows, err := s.fileStore.NewLoader()
 	if err != nil {
 		return nil, err
 	}
-	tokens := tokentable.New(s.options.FileSystem, s.getPath(otherRows.(*pebbleLoader).generation.number.getName()))
+	tokens := tokentable.New(s.options.FileSystem, otherRows.(*fileLoader).generation.files.Path)
 	return &tokenLoader{Loader: otherRows, store: s, tokens: tokens, manifest: map[string]Write{}, isDeleted: map[string]bool{}}, nil
 }
 

@@ -17,7 +17,7 @@ func overlapsTokenRange(from, to []byte) bool {
 // Scan implements Store.
 func (s *TokenStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	if !overlapsTokenRange(from, to) {
-		s.pebbleStore.Scan(from, to, visit)
+		s.fileStore.Scan(from, to, visit)
 		return
 	}
 	snapshot := s.NewSnapshot()
@@ -35,7 +35,7 @@ type tokenSnapshot struct {
 func (s *TokenStore) NewSnapshot() Snapshot {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
-	return &tokenSnapshot{s, s.pebbleStore.NewSnapshot(), s.tokens.Load().NewView()}
+	return &tokenSnapshot{s, s.fileStore.NewSnapshot(), s.tokens.Load().NewView()}
 }
 
 func (s *tokenSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {

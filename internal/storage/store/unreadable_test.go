@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -22,9 +23,13 @@ func scanFlushedStore(t *testing.T, disk *disktest.Disk, cacheBytes int64) error
 	})
 }
 
-// Corruption is quarantined without a check of the peers, so Pebble must never report a failed read as that.
+// Corruption is quarantined without a check of the peers, so the store must never report a failed read as that.
 func TestTransientReadErrorAtEveryStepIsUnreadableAndLosesNothing(t *testing.T) {
-	original := buildFlushedStore(t)
+	checkTransientReadErrors(t, buildFlushedStore(t))
+	checkTransientReadErrors(t, buildPebbleStore(t))
+}
+
+func checkTransientReadErrors(t *testing.T, original *disktest.Disk) {
 	for _, cacheBytes := range []int64{1, defaultCacheBytes} {
 		for failingStep, isInjected := int64(1), true; isInjected; failingStep++ {
 			disk := original.Clone(100)
@@ -42,10 +47,10 @@ func TestTransientReadErrorAtEveryStepIsUnreadableAndLosesNothing(t *testing.T) 
 func TestBadSectorFoundWhileRunningFailsTheNextOpen(t *testing.T) {
 	disk := disktest.New(1)
 	testutil.RequireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) { applyVersion(s, 2, 1000) }))
-	// The header is in the last block of the table, so only a read of rows reaches the first.
+	// Open reads only the trailer of a file.
 	isFirstSector := func(operation errorfs.Op) bool {
 		isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
-		return isRead && operation.Offset == 0 && strings.HasSuffix(operation.Path, tableSuffix)
+		return isRead && operation.Offset == 0 && strings.Contains(operation.Path, sortedrun.FilePrefix)
 	}
 	disk.FailReads(isFirstSector)
 	var isOpened atomic.Bool

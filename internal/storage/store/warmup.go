@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 const (
@@ -15,8 +17,6 @@ const (
 	warmUpReaderCount = 3
 	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
 	warmUpStepBytes = 2 << 20
-	// A step also has minWarmUpStepRows, because it starts with a block of each sublevel, which can be a long value.
-	minWarmUpStepRows = eagerSublevels
 	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
 	warmUpChunkBytes = 256 << 10
 	warmUpChunkCount = 4 * warmUpReaderCount
@@ -30,7 +30,7 @@ type keyRange struct {
 
 // warmUp loads the rows of a store into its table. Apply keeps the loaded ones up to date.
 type warmUp struct {
-	store       *pebbleStore
+	store       *fileStore
 	clearCount  uint64
 	remaining   []keyRange
 	emptyChunks chan *rowChunk
@@ -51,7 +51,7 @@ func (c *rowChunk) appendRow(key, value []byte) {
 
 // startWarmUp loads the rows into the table in the background, and calls onFinished when the table has
 // every key, has no room for their fingerprints or is cleared, or a read fails. The caller holds writeMutex or is Open.
-func (s *pebbleStore) startWarmUp(onFinished func(error)) {
+func (s *fileStore) startWarmUp(onFinished func(error)) {
 	w := &warmUp{store: s, clearCount: s.clearCount.Load(), remaining: s.splitKeySpace(), emptyChunks: make(chan *rowChunk, warmUpChunkCount)}
 	for range warmUpChunkCount {
 		w.emptyChunks <- &rowChunk{}
@@ -65,16 +65,13 @@ func (s *pebbleStore) startWarmUp(onFinished func(error)) {
 	}()
 }
 
-// splitKeySpace returns up to warmUpReaderCount ranges with equally many tables of the last level.
-func (s *pebbleStore) splitKeySpace() []keyRange {
-	g := s.acquireCurrent()
-	defer g.releaseReference()
-	levels, err := g.database.SSTables()
-	s.stopOnError(err)
-	tables, ranges := levels[lastLevel], []keyRange{{}}
-	for index := 1; index < warmUpReaderCount && len(tables) >= warmUpReaderCount; index++ {
-		// A table that starts with the header yields an empty key, and then ranges overlap harmlessly.
-		boundary := bytes.Clone(tables[index*len(tables)/warmUpReaderCount].Smallest.UserKey[1:])
+// splitKeySpace returns up to warmUpReaderCount ranges with equally many files.
+func (s *fileStore) splitKeySpace() []keyRange {
+	snapshot := s.acquireSnapshot()
+	defer snapshot.Close()
+	keys, ranges := sortedrun.ListFirstKeys(snapshot.getFileLayers()), []keyRange{{}}
+	for index := 1; index < warmUpReaderCount && len(keys) >= warmUpReaderCount; index++ {
+		boundary := keys[index*len(keys)/warmUpReaderCount]
 		ranges[index-1].to = boundary
 		ranges = append(ranges, keyRange{from: boundary})
 	}
@@ -85,9 +82,6 @@ func (w *warmUp) runStep() error {
 	s := w.store
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	if s.table.HasEvicted() {
-		s.options.Cache.growBlockCache()
-	}
 	if s.clearCount.Load() != w.clearCount || s.table.HasDroppedKeys() {
 		w.remaining = nil
 		return nil
@@ -119,14 +113,14 @@ func (w *warmUp) runStep() error {
 
 // readChunks reads the rows of one step, and removes them from r.
 func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
-	chunk, byteCount, rowCount := <-w.emptyChunks, 0, 0
+	chunk, byteCount := <-w.emptyChunks, 0
 	r.isLoaded = true
 	err := w.store.scanCurrent(r.from, r.to, func(key, value []byte) bool {
 		if isIndexKey(w.store, key) {
 			r.from, r.isLoaded = []byte{key[0] + 1}, key[0] == math.MaxUint8
 			return false
 		}
-		if byteCount >= warmUpStepBytes && rowCount >= minWarmUpStepRows {
+		if byteCount >= warmUpStepBytes {
 			r.from, r.isLoaded = bytes.Clone(key), false
 			return false
 		}
@@ -135,7 +129,7 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 			chunk = <-w.emptyChunks
 		}
 		chunk.appendRow(key, value)
-		byteCount, rowCount = byteCount+len(key)+len(value), rowCount+1
+		byteCount += len(key) + len(value)
 		return true
 	})
 	fullChunks <- chunk
@@ -144,7 +138,7 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 
 // waitForWarmUp delays the node's start, because a replica that serves from Pebble alone is slow.
 // It returns the error of a read before the deadline. A later one stops the store.
-func (s *pebbleStore) waitForWarmUp() error {
+func (s *fileStore) waitForWarmUp() error {
 	result, isAbandoned := make(chan error), make(chan struct{})
 	defer close(isAbandoned)
 	s.startWarmUp(func(err error) {

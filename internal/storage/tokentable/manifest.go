@@ -60,7 +60,7 @@ func (r *run) appendChunkWrites(manifest []Write, isDeleted bool) []Write {
 		if isDeleted {
 			chunk = nil
 		}
-		manifest = append(manifest, Write{Key: string(binary.BigEndian.AppendUint32(runKey, chunkIndex)), Value: chunk, IsDeleted: isDeleted})
+		manifest = append(manifest, Write{Key: string(binary.BigEndian.AppendUint32(runKey, chunkIndex)), Value: chunk, IsDeleted: isDeleted, IsInsertion: !isDeleted})
 		chunkIndex++
 	}
 	return manifest
@@ -141,6 +141,11 @@ func (t *Table) loadRuns(memoryRuns []*run, indexLimitBytes int64) error {
 	return load.finishLoad()
 }
 
+// IsTableFile reports whether name is that of a file which a Table creates and deletes.
+func IsTableFile(name string) bool {
+	return strings.HasPrefix(name, filePrefix) || strings.HasPrefix(name, indexFilePrefix)
+}
+
 func (t *Table) removeUnlistedFiles() error {
 	isListed := map[string]bool{}
 	for _, s := range t.segments {
@@ -148,8 +153,7 @@ func (t *Table) removeUnlistedFiles() error {
 	}
 	names, err := t.fileSystem.List(t.directory)
 	for _, name := range names {
-		isOfTable := strings.HasPrefix(name, filePrefix) || strings.HasPrefix(name, indexFilePrefix)
-		if path := t.fileSystem.PathJoin(t.directory, name); err == nil && isOfTable && !isListed[path] {
+		if path := t.fileSystem.PathJoin(t.directory, name); err == nil && IsTableFile(name) && !isListed[path] {
 			err = t.fileSystem.Remove(path)
 		}
 	}
