@@ -24,6 +24,6 @@ var fingerprintMutations = []mutation{
 		"{ p.matched = nil }", "{}",
 		"storage/store.TestSnapshotFindsRowThatIsOnlyInTheRowTable"},
 	{"row table: a comparison misses a lost row", "storage/rowtable/comparison.go",
-		"return !exists || !t.isKnownAbsentLocked(hash)", "return true",
+		"return !exists || !t.isKnownAbsentLocked(key)", "return true",
 		"storage/store.TestSnapshotFindsRowsThatDifferInTheRowTable"},
 }

@@ -33,10 +33,10 @@ type StateMachine interface {
 	GetChangeCount() uint32
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
 	Read(payload []byte) (reply []byte, ok bool)
-	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
-	Prefetch(payload []byte) PrefetchTicket
+	// Prefetch announces a payload that is likely to be passed to Execute or Read soon. keys are those that it declares, or nil.
+	Prefetch(keys []order.KeyHash, payload []byte) PrefetchTicket
 	// NeedsPrefetch is false if Prefetch would do nothing. It may run during RunBatch.
-	NeedsPrefetch(payload []byte) bool
+	NeedsPrefetch(keys []order.KeyHash, payload []byte) bool
 	// HasPrefetched reports whether the payload of a nonzero ticket should execute now. It must become true.
 	HasPrefetched(ticket PrefetchTicket) bool
 	// PrefetchMemory announces the payloads of the very next calls of Execute or Read. It does not retain them.

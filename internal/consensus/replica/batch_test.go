@@ -54,7 +54,9 @@ func TestRule8BatchEndsAtAProposalWithoutEffect(t *testing.T) {
 	b.requireValue("xry")
 }
 
-func (m *logMachine) NeedsPrefetch(payload []byte) bool { return string(payload) == unloadedPayload }
+func (m *logMachine) NeedsPrefetch(_ []order.KeyHash, payload []byte) bool {
+	return string(payload) == unloadedPayload
+}
 
 func TestProposalThatArrivesDuringABatchWaitsForItsRows(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))

@@ -193,16 +193,16 @@ func (x *executor) measureUsage(isMeasured bool, start Usage) Usage {
 
 func (x *executor) prefetchFromDisk(p *proposal) {
 	if !x.isBatchRunning {
-		p.prefetchTicket = x.machine.Prefetch(p.getCommand())
-	} else if x.machine.NeedsPrefetch(p.getCommand()) {
+		p.prefetchTicket = x.machine.Prefetch(p.keys, p.getCommand())
+	} else if x.machine.NeedsPrefetch(p.keys, p.getCommand()) {
 		x.unprefetched, p.prefetchTicket = append(x.unprefetched, p), deferredTicket
 	}
 }
 
-func (x *executor) prefetchRead(payload []byte) {
+func (x *executor) prefetchRead(keys []order.KeyHash, payload []byte) {
 	if !x.isBatchRunning {
-		x.machine.Prefetch(payload)
-	} else if x.machine.NeedsPrefetch(payload) {
+		x.machine.Prefetch(keys, payload)
+	} else if x.machine.NeedsPrefetch(keys, payload) {
 		x.unprefetchedReads = append(x.unprefetchedReads, payload)
 	}
 }
@@ -212,7 +212,7 @@ func (x *executor) startDeferredPrefetches() {
 		x.prefetchFromDisk(p)
 	}
 	for _, payload := range x.unprefetchedReads {
-		x.prefetchRead(payload)
+		x.prefetchRead(nil, payload)
 	}
 	clear(x.unprefetched)
 	clear(x.unprefetchedReads)

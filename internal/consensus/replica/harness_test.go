@@ -49,7 +49,7 @@ func (m *logMachine) NeedsTimeBoundsWitnesses([]byte) bool { return false }
 // unloadedPayload needs rows that are being read until hasLoadedRows is set.
 const unloadedPayload = "unloaded"
 
-func (m *logMachine) Prefetch(payload []byte) PrefetchTicket {
+func (m *logMachine) Prefetch(_ []order.KeyHash, payload []byte) PrefetchTicket {
 	if string(payload) == unloadedPayload {
 		return 1
 	}

@@ -28,7 +28,7 @@ func TestMemoryDefaultsFitTheLimit(t *testing.T) {
 	}
 }
 
-func TestHeapLimitCoversBlockCacheOfLargeNode(t *testing.T) {
+func TestHeapLimitCoversFileIndexesOfLargeNode(t *testing.T) {
 	const memoryBytes, cacheBytes = 64 << 30, 60 << 30
 	if heapBytes := ComputeHeapLimit(memoryBytes, cacheBytes); heapBytes < cacheBytes/16+2*FullLoadHeapBytes {
 		t.Errorf("the heap limit is only %d", heapBytes)

@@ -40,9 +40,9 @@ func ComputeDefaultCacheBytes(memoryBytes int64) int64 {
 // takes memory only as data arrives, so one that is too large does not reduce the result below a working minimum.
 func ComputeHeapLimit(memoryBytes, cacheBytes int64) int64 {
 	remainingBytes := memoryBytes - cacheBytes
-	// Without cgo the block cache is on the Go heap, and beyond the default it grows by a sixteenth of the cache.
-	extraBlockBytes := max(min(cacheBytes, memoryBytes)-MaxDefaultCacheBytes, 0) / 16
-	return max(remainingBytes-remainingBytes/16-overheadBytes, getMinHeapBytes(memoryBytes)) + extraBlockBytes
+	// The indexes of files count toward the cache but are on the Go heap. They get a sixteenth of a cache beyond the default.
+	fileIndexBytes := max(min(cacheBytes, memoryBytes)-MaxDefaultCacheBytes, 0) / 16
+	return max(remainingBytes-remainingBytes/16-overheadBytes, getMinHeapBytes(memoryBytes)) + fileIndexBytes
 }
 
 // IsCacheTooLarge reports whether a full cache of cacheBytes would leave too little of memoryBytes.

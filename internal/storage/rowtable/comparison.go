@@ -32,7 +32,7 @@ func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
 	defer t.mutex.Unlock()
 	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
-		return !exists || !t.isKnownAbsentLocked(hash)
+		return !exists || !t.isKnownAbsentLocked(key)
 	}
 	if !exists || !bytes.Equal(r.getValue(), value) {
 		return false

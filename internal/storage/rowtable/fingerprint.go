@@ -1,10 +1,12 @@
 package rowtable
 
 import (
-	"sync"
+	"hash/maphash"
 	"unsafe"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -13,15 +15,30 @@ const (
 	minLoadPercent, maxLoadPercent = 64, 85
 	// overflowSlotCount slots follow the last home slot of a shard, so that probing does not wrap around.
 	overflowSlotCount = 8
+	// A fingerprint with maxCopyCount elements gains and loses none, so keys that were chosen to collide cannot lengthen the probes.
+	maxCopyCount = 8
 	// minMappedShardBytes is the size from which a shard is outside the Go heap.
 	minMappedShardBytes = 8 << 10
 )
 
-// keyHash is the 64-bit hash of a key. Its high bits are the tag and select a shard, and its low bits are the fingerprint.
-type keyHash uint64
+// ownerHash is a seeded hash of the order.KeyHash under which a proposal declares a row, so that Table.MayHaveEvicted needs
+// no payload. Its high bits select a shard, and its low bits are the fingerprint.
+type ownerHash uint64
 
-func (h keyHash) getTag() tag                 { return tag(h >> (64 - tagBits)) }
-func (h keyHash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
+var ownerSeed = maphash.MakeSeed()
+
+func hashDeclaredKey(key order.KeyHash) ownerHash {
+	return ownerHash(maphash.Comparable(ownerSeed, key))
+}
+
+func hashOwner(storageKey []byte) ownerHash {
+	if len(storageKey) >= rowformat.RecordPrefixBytes && storageKey[0] == rowformat.RowRecord {
+		storageKey = rowformat.GetClientKey(storageKey)
+	}
+	return hashDeclaredKey(order.HashKey(storageKey))
+}
+
+func (h ownerHash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
 
 // fingerprint is 0 in an empty slot.
 type fingerprint uint32
@@ -46,6 +63,11 @@ func (s *fingerprintShard) findSlot(f fingerprint) (slotIndex int) {
 		slotIndex++
 	}
 	return slotIndex
+}
+
+// isSaturated needs the result of findSlot for f.
+func (s *fingerprintShard) isSaturated(slotIndex int, f fingerprint) bool {
+	return s.slots[min(slotIndex+maxCopyCount, len(s.slots))-1] == f
 }
 
 func (s *fingerprintShard) isFull() bool {
@@ -84,72 +106,76 @@ func (s *fingerprintShard) releaseMemory() {
 }
 
 // fingerprintSet is a multiset of 40 bits of key hashes, in 4.7 to 6.3 bytes each. Two keys with the same bits have
-// two elements, so the removal of one key never hides the other. It has one writer, which locks readerMutex for a change.
+// two elements, so the removal of one key never hides the other. It has one writer, which excludes the readers for a change.
 type fingerprintSet struct {
 	count     int
 	byteCount int64
 	shards    [1 << shardBits]fingerprintShard
 }
 
-func (s *fingerprintSet) getShard(hash keyHash) *fingerprintShard {
+func (s *fingerprintSet) getShard(hash ownerHash) *fingerprintShard {
 	return &s.shards[hash>>(64-shardBits)]
 }
 
-func (s *fingerprintSet) containsHash(hash keyHash) bool {
+func (s *fingerprintSet) containsHash(hash ownerHash) bool {
 	shard, f := s.getShard(hash), hash.getFingerprint()
 	return s.count > 0 && shard.count > 0 && shard.slots[shard.findSlot(f)] == f
 }
 
-func (s *fingerprintSet) prefetchSlots(hashes []keyHash) {
-	if s.count == 0 {
-		return
-	}
-	for _, hash := range hashes {
-		if shard := s.getShard(hash); shard.count > 0 {
-			cacheline.Prefetch(&shard.slots[shard.getHomeIndex(hash.getFingerprint())])
-		}
+func (s *fingerprintSet) containsKey(key []byte) bool {
+	return s.count > 0 && s.containsHash(hashOwner(key))
+}
+
+func (s *fingerprintSet) prefetchSlot(hash ownerHash) {
+	if shard := s.getShard(hash); shard.count > 0 {
+		cacheline.Prefetch(&shard.slots[shard.getHomeIndex(hash.getFingerprint())])
 	}
 }
 
-func (s *fingerprintSet) addHash(hash keyHash, readerMutex *sync.Mutex) {
+func (s *fingerprintSet) addHash(hash ownerHash, lock *writerLock) {
 	shard, f := s.getShard(hash), hash.getFingerprint()
 	if shard.isFull() {
+		lock.admitReaders()
 		full, larger := *shard, shard.buildLargerCopy()
-		readerMutex.Lock()
+		lock.excludeReaders()
 		*shard = larger
-		readerMutex.Unlock()
+		lock.admitReaders()
 		s.byteCount += int64((len(larger.slots) - len(full.slots)) * fingerprintSize)
 		full.releaseMemory()
 	}
 	slotIndex := shard.findSlot(f)
-	readerMutex.Lock()
+	if shard.isSaturated(slotIndex, f) {
+		return
+	}
+	lock.excludeReaders()
 	for ; f != 0; slotIndex++ {
 		shard.slots[slotIndex], f = f, shard.slots[slotIndex]
 	}
 	shard.count++
 	s.count++
-	readerMutex.Unlock()
 }
 
 // removeHash removes one element, which must exist.
-func (s *fingerprintSet) removeHash(hash keyHash, readerMutex *sync.Mutex) {
+func (s *fingerprintSet) removeHash(hash ownerHash, lock *writerLock) {
 	shard := s.getShard(hash)
 	slotIndex := shard.findSlot(hash.getFingerprint())
-	readerMutex.Lock()
+	if shard.isSaturated(slotIndex, hash.getFingerprint()) {
+		return
+	}
+	lock.excludeReaders()
 	for ; shard.slots[slotIndex+1] != 0 && shard.getHomeIndex(shard.slots[slotIndex+1]) <= slotIndex; slotIndex++ {
 		shard.slots[slotIndex] = shard.slots[slotIndex+1]
 	}
 	shard.slots[slotIndex] = 0
 	shard.count--
 	s.count--
-	readerMutex.Unlock()
 }
 
-func (s *fingerprintSet) clearHashes(readerMutex *sync.Mutex) {
+func (s *fingerprintSet) clearHashes(lock *writerLock) {
 	shards := s.shards
-	readerMutex.Lock()
+	lock.excludeReaders()
 	*s = fingerprintSet{}
-	readerMutex.Unlock()
+	lock.admitReaders()
 	for index := range shards {
 		shards[index].releaseMemory()
 	}

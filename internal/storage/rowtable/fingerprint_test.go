@@ -3,7 +3,6 @@ package rowtable
 import (
 	"math/rand/v2"
 	"strconv"
-	"sync"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -13,19 +12,21 @@ func TestFingerprintSetMatchesMultiset(t *testing.T) {
 	// The masks give duplicates, clusters at both ends of a shard, and shards outside the Go heap.
 	for _, mask := range []uint64{0xff, 0xff00_0000, 0x0100_0000_ffff_ffff} {
 		var set fingerprintSet
-		var mutex sync.Mutex
-		var added []keyHash
-		counts, random := map[keyHash]int{}, rand.New(rand.NewPCG(1, mask))
+		var lock writerLock
+		var added []ownerHash
+		counts, random := map[ownerHash]int{}, rand.New(rand.NewPCG(1, mask))
 		for range 20_000 {
-			hash := keyHash(random.Uint64()&mask | 1)
+			hash := ownerHash(random.Uint64()&mask | 1)
 			if set.containsHash(hash) != (counts[hash] > 0) {
 				t.Fatalf("containsHash(%x) is wrong with %d copies", hash, counts[hash])
 			}
-			set.addHash(hash, &mutex)
+			set.addHash(hash, &lock)
 			added, counts[hash] = append(added, hash), counts[hash]+1
 			if index := random.IntN(2 * len(added)); index < len(added) {
-				set.removeHash(added[index], &mutex)
-				counts[added[index]]--
+				set.removeHash(added[index], &lock)
+				if counts[added[index]] < maxCopyCount {
+					counts[added[index]]--
+				}
 				added[index], added = added[len(added)-1], added[:len(added)-1]
 			}
 		}
@@ -34,15 +35,15 @@ func TestFingerprintSetMatchesMultiset(t *testing.T) {
 				t.Fatalf("containsHash(%x) is wrong with %d copies", hash, count)
 			}
 		}
-		set.clearHashes(&mutex)
+		set.clearHashes(&lock)
 	}
 }
 
 // findCollidingKeys returns two keys with the same shard and fingerprint.
-func findCollidingKeys(table *Table) (first, second string) {
-	indexes := map[keyHash]int32{}
+func findCollidingKeys() (first, second string) {
+	indexes := map[ownerHash]int32{}
 	for index := 0; ; index++ {
-		bits := table.hashKey([]byte(strconv.Itoa(index))) &^ (1<<(64-shardBits) - 1<<32)
+		bits := hashOwner([]byte(strconv.Itoa(index))) &^ (1<<(64-shardBits) - 1<<32)
 		if previous, exists := indexes[bits]; exists {
 			return strconv.Itoa(int(previous)), strconv.Itoa(index)
 		}
@@ -53,7 +54,7 @@ func findCollidingKeys(table *Table) (first, second string) {
 func TestCollidingKeyNeverHidesAnEvictedRow(t *testing.T) {
 	table, oversized := New(1<<20), make([]byte, 1<<20)
 	t.Cleanup(table.Clear)
-	evicted, colliding := findCollidingKeys(table)
+	evicted, colliding := findCollidingKeys()
 	writeColliding := func(description string, write Write, wasStored bool) {
 		t.Helper()
 		write.Key = colliding

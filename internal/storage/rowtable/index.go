@@ -1,7 +1,6 @@
 package rowtable
 
 import (
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -14,6 +13,11 @@ const (
 	pageBytes     = 8 * pageSlotCount
 	maxPageRows   = pageSlotCount * 3 / 4
 )
+
+// keyHash is a result of rowkey.HashKey.
+type keyHash uint64
+
+func (h keyHash) getTag() tag { return tag(h >> (64 - tagBits)) }
 
 // tag is a key's hash. Its high bits select a page, and its low bits the home slot in that page.
 type tag uint32
@@ -37,7 +41,7 @@ func (s slot) getAddress() address  { return address(s) }
 func (s slot) wasUsed() bool        { return s&usedBit != 0 }
 
 // page is a linear-probing table of the tags that share their depth highest bits. Its slots are
-// atomic because Get sets usedBit while the writer reads them without the mutex.
+// read atomically because Get sets usedBit while the writer reads them without the mutex.
 type page struct {
 	// slots is a slice because the nil check of a pointer to an array would load a further cache line.
 	slots    []uint64
@@ -48,7 +52,7 @@ type page struct {
 }
 
 func (p *page) getSlot(slotIndex int) slot    { return slot(atomic.LoadUint64(&p.slots[slotIndex])) }
-func (p *page) setSlot(slotIndex int, s slot) { atomic.StoreUint64(&p.slots[slotIndex], uint64(s)) }
+func (p *page) setSlot(slotIndex int, s slot) { p.slots[slotIndex] = uint64(s) }
 
 // findAddress returns the slot of a live row.
 func (p *page) findAddress(t tag, a address) (slotIndex int) {
@@ -119,8 +123,9 @@ func (x *index) getPage(t tag) *page { return x.directory[t>>(tagBits-x.depth)] 
 
 func (x *index) getSize() int64 { return int64(x.pageCount) * pageBytes }
 
-// splitPage replaces the page of t by two. It locks readerMutex only to publish them.
-func (x *index) splitPage(t tag, readerMutex *sync.Mutex) {
+// splitPage replaces the page of t by two. It excludes the readers only to publish them.
+func (x *index) splitPage(t tag, lock *writerLock) {
+	lock.admitReaders()
 	full := x.getPage(t)
 	halves := [2]*page{x.allocatePage(full.depth + 1), x.allocatePage(full.depth + 1)}
 	for slotIndex := range pageSlotCount {
@@ -143,8 +148,7 @@ func (x *index) splitPage(t tag, readerMutex *sync.Mutex) {
 	entryCount := 1 << (depth - full.depth)
 	firstEntry := int(t>>(tagBits-full.depth)) * entryCount
 
-	readerMutex.Lock()
-	defer readerMutex.Unlock()
+	lock.excludeReaders()
 	for offset := range entryCount {
 		directory[firstEntry+offset] = halves[2*offset/entryCount]
 	}

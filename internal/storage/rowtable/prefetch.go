@@ -3,6 +3,7 @@ package rowtable
 import (
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
@@ -22,7 +23,7 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 			hashes[offset] = keyHash(r.Hash)
 		}
 		t.mutex.Lock()
-		t.prefetchRows(hashes[:len(group)], typicalRowSize)
+		t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].Key })
 		for _, r := range group {
 			if value, exists, isKnown := t.findValueLocked(keyHash(r.Hash), r.Key); isKnown && len(value) <= maxOverwrittenValueSize {
 				buffer = append(buffer, value...)
@@ -34,48 +35,38 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 	return buffer
 }
 
-// SelectEvicted returns those of keys that Get may not know, in place. It reads only fingerprints.
-func (t *Table) SelectEvicted(keys [][]byte) [][]byte {
-	if !t.hasAllKeys.Load() {
-		return keys
-	}
-	var hashes [prefetchCount]keyHash
-	selected := keys[:0]
-	for group := range slices.Chunk(keys, prefetchCount) {
-		for offset, key := range group {
-			hashes[offset] = t.hashKey(key)
-		}
+// MayHaveEvicted reports false only if Get knows every record that keys declare. It reads only fingerprints.
+func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
+	var hashes [prefetchCount]ownerHash
+	isFound := !t.hasAllKeys.Load()
+	for ; len(keys) > 0 && !isFound; keys = keys[min(len(keys), prefetchCount):] {
+		group := hashes[:min(len(keys), prefetchCount)]
 		t.mutex.Lock()
-		t.evicted.prefetchSlots(hashes[:len(group)])
-		for offset, key := range group {
-			if t.evicted.containsHash(hashes[offset]) {
-				selected = append(selected, key)
-			}
+		for index := range group {
+			group[index] = hashDeclaredKey(keys[index])
+			t.evicted.prefetchSlot(group[index])
 		}
+		isFound = slices.ContainsFunc(group, t.evicted.containsHash)
 		t.mutex.Unlock()
 	}
-	return selected
+	return isFound
 }
 
-// prefetchRows loads the slots of up to prefetchCount hashes, and then the first size bytes of each row that they name.
-func (t *Table) prefetchRows(hashes []keyHash, size int) {
+// prefetchRows loads the slots of up to prefetchCount hashes, and then each row that they name, or else the fingerprint of its key.
+func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) {
 	t.index.prefetchSlots(hashes)
-	t.evicted.prefetchSlots(hashes)
-	var storage [prefetchCount]address
-	addresses := storage[:0]
-	for _, hash := range hashes {
+	for index, hash := range hashes {
 		tag := hash.getTag()
-		p := t.index.getPage(tag)
-		for slotIndex := tag.getHomeIndex(); p.getSlot(slotIndex) != emptySlot; slotIndex = getNextIndex(slotIndex) {
-			if s := p.getSlot(slotIndex); s.getTag() == tag {
-				addresses = append(addresses, s.getAddress())
-				cacheline.Prefetch(t.segments[s.getAddress()/addressesPerSegment])
-				break
-			}
+		p, slotIndex := t.index.getPage(tag), tag.getHomeIndex()
+		s := p.getSlot(slotIndex)
+		for ; s != emptySlot && s.getTag() != tag; s = p.getSlot(slotIndex) {
+			slotIndex = getNextIndex(slotIndex)
 		}
-	}
-	for _, a := range addresses {
-		r := t.getRow(a)
-		cacheline.PrefetchSlice(r[:min(size, len(r))])
+		if s != emptySlot {
+			r := t.getRow(s.getAddress())
+			cacheline.PrefetchSlice(r[:min(typicalRowSize, len(r))])
+		} else if t.evicted.count > 0 {
+			t.evicted.prefetchSlot(hashOwner(getKey(index)))
+		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 func (t *Table) reclaimSegments() {
 	// Get may set usedBit again at any time, so the segments opened from here on get no second chance.
 	lastSequence := t.arena.openedCount
+	t.admitReaders()
 	for {
 		// The index and the fingerprints never shrink, so the segments keep half of a lowered limit.
 		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/2, int64(liveToDeadRatio)
@@ -76,17 +77,17 @@ func (t *Table) drainSegment(drained *segment, policy retention) {
 			r := row(drained.memory[offset:])
 			if !r.isDead() {
 				hashes[rowCount], addresses[rowCount] = t.hashKey(r.getKey()), drained.getAddress(offset)
-				rowCount++
+				if rowCount++; policy != retainAll {
+					t.evicted.prefetchSlot(hashOwner(r.getKey()))
+				}
 			}
 			offset += r.getSize()
 		}
 		t.index.prefetchSlots(hashes[:rowCount])
-		if policy != retainAll {
-			t.evicted.prefetchSlots(hashes[:rowCount])
-		}
 		for index := range rowCount {
 			t.drainRow(hashes[index], addresses[index], policy)
 		}
+		t.admitReaders()
 	}
 	t.releaseSegment(drained)
 }
@@ -102,13 +103,12 @@ func (t *Table) drainRow(hash keyHash, source address, policy retention) {
 			if policy == retainAll {
 				moved |= s & usedBit
 			}
-			t.mutex.Lock()
+			t.excludeReaders()
 			p.setSlot(slotIndex, moved)
-			t.mutex.Unlock()
 			t.markDead(source)
 			return
 		}
 	}
-	t.addFingerprint(hash)
+	t.addFingerprint(t.getRow(source).getKey())
 	t.removeRow(p, slotIndex)
 }

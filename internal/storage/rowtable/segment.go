@@ -81,6 +81,9 @@ func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
 		}
 		s = t.arena.active
 	}
+	if len(value) > maxOverwrittenValueSize {
+		t.admitReaders()
+	}
 	r := s.memory[s.writtenBytes:]
 	binary.LittleEndian.PutUint32(r, uint32(len(key)))
 	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
@@ -90,6 +93,19 @@ func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
 	s.writtenBytes += size
 	t.arena.liveBytes += int64(size)
 	return a, true
+}
+
+// overwriteRow replaces the value of the row at a by one that fits. The rest of its space becomes a dead row.
+func (t *Table) overwriteRow(a address, value []byte) {
+	r := t.getRow(a)
+	previousSize := r.getSize()
+	t.excludeReaders()
+	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
+	copy(r.getValue(), value)
+	if size := r.getSize(); size < previousSize {
+		binary.LittleEndian.PutUint64(r[size:], uint64(previousSize-size-rowHeaderSize))
+		t.markDead(a + address(size/rowAlignment))
+	}
 }
 
 // markDead accounts for a row that no slot names any more.
@@ -104,6 +120,7 @@ func (t *Table) markDead(a address) {
 
 // openSegment replaces the active segment. It reports false if no segment number is free.
 func (t *Table) openSegment() bool {
+	t.admitReaders()
 	segments := t.segments
 	if segments == nil {
 		segments = []*segment{nil}
@@ -117,8 +134,7 @@ func (t *Table) openSegment() bool {
 	}
 	t.arena.openedCount++
 	t.arena.active = &segment{mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.excludeReaders()
 	segments[number] = t.arena.active
 	t.segments = segments
 	return true
@@ -136,9 +152,9 @@ func (t *Table) acquireMapping() mapping {
 
 // releaseSegment makes s, which has no live row, the spare segment.
 func (t *Table) releaseSegment(s *segment) {
-	t.mutex.Lock()
+	t.excludeReaders()
 	t.segments[s.number] = nil
-	t.mutex.Unlock()
+	t.admitReaders()
 	t.arena.deadBytes -= int64(s.deadBytes)
 	if previous := t.arena.spare; previous != nil {
 		t.arena.mappedBytes -= int64(len(previous.memory))

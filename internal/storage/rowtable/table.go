@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -18,8 +17,10 @@ import (
 
 // Write sets or deletes one row.
 type Write struct {
-	Key       string
-	Value     []byte
+	Key   string
+	Value []byte
+	// Hash is 0, or the rowkey.HashKey of Key.
+	Hash      uint64
 	IsDeleted bool
 	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
 	IsOverwrite bool
@@ -44,8 +45,8 @@ func MeasureRow(keySize, valueSize int) uint32 {
 // The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
 // publish the result. Get therefore never waits for growth, compaction or eviction.
 type Table struct {
-	// mutex is held to change what Get and ResolveRows read, and by them.
-	mutex    sync.Mutex
+	// The mutex is held to change what Get and ResolveRows read, and by them. No exported method returns with it.
+	writerLock
 	index    index
 	segments []*segment // by segment number; nil if unused
 	filter   *Filter
@@ -83,18 +84,18 @@ func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) 
 func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists, isKnown bool) {
 	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
-		return nil, false, t.isKnownAbsentLocked(hash)
+		return nil, false, t.isKnownAbsentLocked(key)
 	}
 	if s := p.getSlot(slotIndex); !s.wasUsed() {
-		p.setSlot(slotIndex, s|usedBit)
+		atomic.StoreUint64(&p.slots[slotIndex], uint64(s|usedBit))
 	}
 	return r.getValue(), true, true
 }
 
 // isKnownAbsentLocked reports whether the store lacks a key that has no row in the table.
-func (t *Table) isKnownAbsentLocked(hash keyHash) bool {
-	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hash)
-	return isCovered && !t.evicted.containsHash(hash)
+func (t *Table) isKnownAbsentLocked(key []byte) bool {
+	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hashOwner(key))
+	return isCovered && !t.evicted.containsKey(key)
 }
 
 // IsComplete reports whether the table holds every row, as of the last change.
@@ -111,26 +112,27 @@ func (t *Table) MarkComplete() {
 }
 
 // addFingerprint precedes the removal of an evicted row.
-func (t *Table) addFingerprint(hash keyHash) {
+func (t *Table) addFingerprint(key []byte) {
 	if t.evicted.byteCount > t.fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	if !t.hasDroppedKeys {
-		t.evicted.addHash(hash, &t.mutex)
+		t.evicted.addHash(hashOwner(key), &t.writerLock)
 	}
 }
 
 // removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
 // another key's, unless the store has this key and the table has seen all of them.
-func (t *Table) removeFingerprint(hash keyHash, write *Write, measureStored func(key string) uint32) {
+func (t *Table) removeFingerprint(write *Write, measureStored func(key string) uint32) {
 	if !t.hasAllKeys.Load() {
 		return
 	}
 	if !write.IsOverwrite {
+		t.admitReaders()
 		write.ReplacedSize = measureStored(write.Key)
 	}
 	if write.ReplacedSize > 0 {
-		t.evicted.removeHash(hash, &t.mutex)
+		t.evicted.removeHash(hashOwner(write.GetKey()), &t.writerLock)
 	}
 }
 
@@ -138,7 +140,7 @@ func (t *Table) dropKeys() {
 	t.hasDroppedKeys = true
 	t.hasAllKeys.Store(false)
 	t.SetFilter(nil)
-	t.evicted.clearHashes(&t.mutex)
+	t.evicted.clearHashes(&t.writerLock)
 }
 
 // GetSize returns the bytes of the segments, the index and the fingerprints.
@@ -148,6 +150,7 @@ func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize()
 func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
 
 func (t *Table) publishStatistics() {
+	t.admitReaders()
 	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.byteCount)
 	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
 }
@@ -180,7 +183,7 @@ func (t *Table) LoadRows(rows []Write) {
 		if !t.arena.hasEvictedSegment {
 			t.applyWrite(hash, write, getUnknownSize)
 		} else if _, _, r := t.findRow(hash, write.GetKey()); r == nil {
-			t.addFingerprint(hash)
+			t.addFingerprint(write.GetKey())
 		}
 	})
 }
@@ -190,9 +193,9 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 	var hashes [prefetchCount]keyHash
 	for group := range slices.Chunk(writes, prefetchCount) {
 		for offset := range group {
-			hashes[offset] = t.hashKey(group[offset].GetKey())
+			hashes[offset] = keyHash(group[offset].GetHash())
 		}
-		t.prefetchRows(hashes[:len(group)], rowHeaderSize+len(group[0].Key))
+		t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].GetKey() })
 		for offset := range group {
 			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.byteCount
 			visit(hashes[offset], &group[offset])
@@ -200,6 +203,7 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 				t.reclaimSegments()
 			}
 		}
+		t.admitReaders()
 	}
 	t.publishStatistics()
 }
@@ -207,21 +211,29 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 // GetKey returns Key as a slice that must not be modified.
 func (w *Write) GetKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), len(w.Key)) }
 
+// GetHash returns the rowkey.HashKey of Key.
+func (w *Write) GetHash() uint64 {
+	if w.Hash != 0 {
+		return w.Hash
+	}
+	return rowkey.HashKey(w.GetKey())
+}
+
 func (t *Table) applyWrite(hash keyHash, write *Write, measureStored func(key string) uint32) {
 	p, slotIndex, previous := t.findRow(hash, write.GetKey())
 	if previous != nil {
 		write.ReplacedSize = MeasureRow(len(write.Key), previous.getValueSize())
-	} else if write.ReplacedSize = UnknownSize; t.isKnownAbsentLocked(hash) { // The writer needs no mutex to read.
+	} else if write.ReplacedSize = UnknownSize; t.isKnownAbsentLocked(write.GetKey()) { // The writer needs no mutex to read.
 		write.ReplacedSize = 0
 	}
 	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
 	isEvicted := !write.IsDeleted && !isResident
-	hadFingerprint := previous == nil && t.evicted.containsHash(hash)
+	hadFingerprint := write.ReplacedSize == UnknownSize && t.evicted.containsKey(write.GetKey())
 	if isEvicted {
-		t.addFingerprint(hash)
+		t.addFingerprint(write.GetKey())
 	}
 	if hadFingerprint {
-		t.removeFingerprint(hash, write, measureStored)
+		t.removeFingerprint(write, measureStored)
 	}
 	if previous != nil && !isResident {
 		t.removeRow(p, slotIndex)
@@ -230,33 +242,29 @@ func (t *Table) applyWrite(hash keyHash, write *Write, measureStored func(key st
 
 // setRow stores write in a slot that findRow returned, and reports false if no segment can hold it.
 func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write) bool {
-	if previous != nil && previous.getValueSize() == len(write.Value) && len(write.Value) <= maxOverwrittenValueSize {
-		t.mutex.Lock()
-		copy(previous.getValue(), write.Value)
-		t.mutex.Unlock()
+	if previous != nil && len(write.Value) <= maxOverwrittenValueSize && computeRowSize(len(write.Key), len(write.Value)) <= previous.getSize() {
+		t.overwriteRow(p.getSlot(slotIndex).getAddress(), write.Value)
 		return true
 	}
 	address, isAppended := t.appendRow(write.GetKey(), write.Value)
 	if !isAppended {
 		return false
 	}
-	t.mutex.Lock()
+	t.excludeReaders()
 	replaced := p.getSlot(slotIndex)
 	p.setSlot(slotIndex, newSlot(tag, address)|replaced&usedBit)
-	t.mutex.Unlock()
 	if previous != nil {
 		t.markDead(replaced.getAddress())
 	} else if p.rowCount++; p.rowCount >= maxPageRows {
-		t.index.splitPage(tag, &t.mutex)
+		t.index.splitPage(tag, &t.writerLock)
 	}
 	return true
 }
 
 func (t *Table) removeRow(p *page, slotIndex int) {
 	address := p.getSlot(slotIndex).getAddress()
-	t.mutex.Lock()
+	t.excludeReaders()
 	p.removeSlot(slotIndex)
-	t.mutex.Unlock()
 	t.markDead(address)
 }
 
@@ -270,9 +278,8 @@ func (t *Table) Clear() {
 			mappings = append(mappings, s.mapping)
 		}
 	}
-	t.mutex.Lock()
+	t.excludeReaders()
 	t.index, t.segments = empty, nil
-	t.mutex.Unlock()
 	t.arena, t.hasDroppedKeys = arena{}, false
 	t.publishStatistics()
 	go func() {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // maxReadSize bounds the consecutive blocks of one read. A cursor starts with one block, and doubles its reads.
@@ -108,10 +109,10 @@ func (c *cursor) releaseBuffers() {
 func VisitRow(layers []*Layer, key []byte, visit func(Row)) (isFound bool, err error) {
 	var c cursor
 	defer c.releaseBuffers()
-	hash := hashKey(key)
-	bits := hash.getBits()
+	hash, memoryHash := hashKey(key), keyHash(rowkey.HashKey(key))
+	bits, memoryBits := hash.getBits(), memoryHash.getBits()
 	for _, l := range slices.Backward(layers) {
-		if l.filter.excludesHash(hash, bits) || bytes.Compare(key, l.from) < 0 {
+		if l.filter.excludesHash(memoryHash, memoryBits) || bytes.Compare(key, l.from) < 0 {
 			continue
 		}
 		runs := l.skipRunsBelow(key)

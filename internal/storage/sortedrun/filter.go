@@ -10,7 +10,9 @@ type keyFilter []uint64
 
 func newKeyFilter(keyCount int) keyFilter { return make(keyFilter, 1+keyCount*filterBitsPerKey/64) }
 
-// keyHash is part of the format of files.
+func (f keyFilter) getSize() int { return 8 * len(f) }
+
+// keyHash is from hashKey for a file, and from rowkey.HashKey in memory.
 type keyHash uint64
 
 func hashKey(key []byte) keyHash { return keyHash(xxhash.Sum64(key)) }

@@ -11,7 +11,7 @@ import (
 
 // Layer is an immutable sequence of runs with ascending keys. A new one has one reference.
 type Layer struct {
-	// filter is that of the only run, or empty. It saves a point read two cache misses for each batch.
+	// filter is empty in a layer in files, whose runs have their own.
 	filter keyFilter
 	runs   []*run
 	// from hides the lower keys of the first run.
@@ -23,9 +23,6 @@ func newLayer(runs []*run, from []byte) *Layer {
 	l := &Layer{runs: slices.Clone(runs), from: bytes.Clone(from)}
 	for _, r := range runs {
 		r.layerCount.Add(1)
-	}
-	if len(runs) == 1 {
-		l.filter = runs[0].filter
 	}
 	l.AddReference()
 	return l

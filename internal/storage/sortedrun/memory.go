@@ -49,6 +49,7 @@ func (p *ChunkPool) returnChunks(chunks [][]byte) {
 // MemoryWriter builds a layer in memory.
 type MemoryWriter struct {
 	run            *run
+	filter         keyFilter
 	chunk          []byte
 	remainingBytes int
 	// These are offsets in chunk.
@@ -57,12 +58,12 @@ type MemoryWriter struct {
 
 // NewWriter returns a writer of rowCount rows, for which the results of ComputeMaxSize sum to maxBytes.
 func (p *ChunkPool) NewWriter(rowCount, maxBytes int) MemoryWriter {
-	index := runIndex{fences: make([]fence, 0, 1+maxBytes/memoryBlockSize), filter: newKeyFilter(rowCount)}
-	return MemoryWriter{run: &run{runIndex: index, pool: p}, remainingBytes: maxBytes}
+	index := runIndex{fences: make([]fence, 0, 1+maxBytes/memoryBlockSize)}
+	return MemoryWriter{run: &run{runIndex: index, pool: p}, filter: newKeyFilter(rowCount), remainingBytes: maxBytes}
 }
 
-// AddRow copies row. Keys must be strictly ascending.
-func (w *MemoryWriter) AddRow(row *Row) {
+// AddRow copies row, whose key has the rowkey.HashKey hash. Keys must be strictly ascending.
+func (w *MemoryWriter) AddRow(row *Row, hash uint64) {
 	maxSize := ComputeMaxSize(len(row.Key), len(row.Value))
 	if len(w.chunk)+maxSize > cap(w.chunk) || len(w.chunk)-w.blockStart >= memoryBlockSize {
 		w.startBlock(row.Key, maxSize)
@@ -73,7 +74,7 @@ func (w *MemoryWriter) AddRow(row *Row) {
 		w.lastKeyEnd -= len(row.Value)
 	}
 	w.lastKeyStart = w.lastKeyEnd - len(row.Key)
-	w.run.filter.addHash(hashKey(row.Key))
+	w.filter.addHash(keyHash(hash))
 }
 
 func (w *MemoryWriter) startBlock(firstKey []byte, maxRowSize int) {
@@ -106,7 +107,9 @@ func (w *MemoryWriter) FinishLayer() (layer *Layer, byteCount int) {
 	for _, chunk := range w.run.chunks {
 		byteCount += cap(chunk)
 	}
-	return newLayer([]*run{w.run}, nil), byteCount + w.run.countIndexBytes()
+	layer = newLayer([]*run{w.run}, nil)
+	layer.filter = w.filter
+	return layer, byteCount + w.run.countIndexBytes() + w.filter.getSize()
 }
 
 func (r *run) getMemoryBlock(e extent) []byte {

@@ -73,7 +73,7 @@ func (x *runIndex) findBlock(key []byte) int {
 }
 
 func (x *runIndex) countIndexBytes() int {
-	return len(x.fences)*int(unsafe.Sizeof(fence{})) + len(x.fenceKeys) + len(x.filter)*8
+	return len(x.fences)*int(unsafe.Sizeof(fence{})) + len(x.fenceKeys) + x.filter.getSize()
 }
 
 // run is an immutable sequence of blocks, either in file or in chunks.

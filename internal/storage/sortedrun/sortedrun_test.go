@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -57,7 +58,7 @@ func buildMemoryLayer(pool *ChunkPool, rows []Row) *Layer {
 	}
 	writer := pool.NewWriter(len(rows), maxBytes)
 	for index := range rows {
-		writer.AddRow(&rows[index])
+		writer.AddRow(&rows[index], rowkey.HashKey(rows[index].Key))
 	}
 	layer, _ := writer.FinishLayer()
 	return layer

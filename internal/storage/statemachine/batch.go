@@ -3,8 +3,10 @@ package statemachine
 import (
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/platform/slab"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
@@ -20,10 +22,10 @@ type batch struct {
 	byteCount    int
 	// firstRemaining is the first change that is neither in the batch nor in an earlier one.
 	firstRemaining changeNumber
-	// keyBytes and largeValueBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
-	keyBytes, largeValueBytes int
-	applied                   chan struct{}
-	spareWrites               []store.Write // an empty buffer, which the writer sets
+	// largeValueBytes is a part of byteCount. It includes long token replies, which no payload carried either.
+	largeValueBytes int
+	applied         chan struct{}
+	spareWrites     []store.Write // an empty buffer, which the writer sets
 }
 
 // countChangesFrom must follow each append to changes, with its previous length.
@@ -51,7 +53,6 @@ func (b *batch) replaceLargeChange(c *change) {
 func (b *batch) countChange(c *change, sign int) {
 	largeValueLength := c.getVersion().getLargeValueLength()
 	b.byteCount += sign * (len(c.data) + largeValueLength)
-	b.keyBytes += sign * int(c.keyLength)
 	b.largeValueBytes += sign * largeValueLength
 	if c.isLarge() && (c.data[0] == rowformat.RowCompactToken || rowformat.IsLegacyToken(c.getKey())) {
 		b.largeValueBytes += sign * len(c.data)
@@ -76,9 +77,21 @@ func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
 	return writes
 }
 
+// copyWrites returns writes in memory that the journal does not reuse.
+func copyWrites(writes []store.Write) []store.Write {
+	var slabs slab.Allocator[byte]
+	writes = slices.Clone(writes)
+	for index := range writes {
+		write := &writes[index]
+		if write.Key = strings.Clone(write.Key); len(write.Value) < maxReusedBytes {
+			write.Value = append(slabs.AllocateSlice(len(write.Value), bytesPerSlab)[:0], write.Value...)
+		}
+	}
+	return writes
+}
+
+// collectWrites returns writes that are valid until the journal releases their changes.
 func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []store.Write {
-	var keys strings.Builder
-	keys.Grow(b.keyBytes)
 	writes := slices.Grow(b.spareWrites, len(b.changes))
 	for index, c := range b.changes {
 		if index+2*prefetchDistance < len(b.changes) {
@@ -86,10 +99,9 @@ func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []s
 			cacheline.PrefetchSlice(b.changes[index+prefetchDistance].data)
 		}
 		if c.data != nil {
-			keys.Write(c.getKey())
-			key := keys.String()[keys.Len()-int(c.keyLength):]
+			key := unsafe.String(&c.data[0], c.keyLength)
 			writes = append(writes, store.Write{
-				Key: key, Value: buildValue(c, key), IsDeleted: !c.exists,
+				Key: key, Value: buildValue(c, key), Hash: c.hash, IsDeleted: !c.exists,
 				IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue(), IsInsertion: c.exists && key[0] == rowformat.IndexPrefix,
 			})
 		}

@@ -10,6 +10,8 @@ import (
 
 const (
 	changesPerSlab = 1024
+	// The content of a change of maxReusedBytes or more has its own allocation.
+	maxReusedBytes = 1 << 10
 	// A bucket fills a cache line. There is one for every changesPerBucket changes, or more.
 	slotsPerBucket, changesPerBucket = 12, 8
 	// maxBucketExcess is the factor of unneeded buckets at which they are rebuilt.
@@ -21,7 +23,11 @@ const (
 // changeNumber counts the changes of a changeLog, and wraps around.
 type changeNumber uint32
 
-type changeSlab [changesPerSlab]change
+type changeSlab struct {
+	changes [changesPerSlab]change
+	// data holds the content of the short changes, apart from those that preceded its last growth.
+	data []byte
+}
 
 var changeSlabPool = sync.Pool{New: func() any { return new(changeSlab) }}
 
@@ -52,7 +58,7 @@ func getTag(hash uint64) byte { return byte(hash >> 56) }
 func (l *changeLog) isRetained(number changeNumber) bool { return number-l.first < l.next-l.first }
 
 func (l *changeLog) getChange(number changeNumber) *change {
-	return &l.slabs[(number-l.first&^(changesPerSlab-1))/changesPerSlab][number%changesPerSlab]
+	return &l.slabs[(number-l.first&^(changesPerSlab-1))/changesPerSlab].changes[number%changesPerSlab]
 }
 
 func (l *changeLog) getBucket(hash uint64, probeCount int) *changeBucket {
@@ -70,6 +76,20 @@ func (l *changeLog) allocateChange() *change {
 	}
 	l.next++
 	return l.getChange(l.next - 1)
+}
+
+// allocateData returns memory for the content of the last change, which is reused after the release of that.
+func (l *changeLog) allocateData(size int) []byte {
+	if size >= maxReusedBytes {
+		return make([]byte, size)
+	}
+	last := l.slabs[len(l.slabs)-1]
+	if len(last.data)+size > cap(last.data) {
+		last.data = make([]byte, 0, max(2*cap(last.data), bytesPerSlab))
+	}
+	end := len(last.data) + size
+	last.data = last.data[:end]
+	return last.data[end-size : end : end]
 }
 
 func (l *changeLog) rebuildBuckets(bucketCount int) {
@@ -146,6 +166,7 @@ func (l *changeLog) guessChange(hash uint64) *change {
 // releaseBelow raises first to number. No pointer to an earlier change may be used afterwards.
 func (l *changeLog) releaseBelow(number changeNumber) {
 	for range (number - l.first&^(changesPerSlab-1)) / changesPerSlab {
+		l.slabs[0].data = l.slabs[0].data[:0]
 		changeSlabPool.Put(l.slabs[0])
 		l.slabs[0], l.slabs = nil, l.slabs[1:]
 	}

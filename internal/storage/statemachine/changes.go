@@ -71,6 +71,7 @@ func (q *changeQueue) addBatch(b changeBatch) bool {
 			q.failLocked(errTransferTooSlow)
 		}
 	default:
+		b.writes = copyWrites(b.writes)
 		if q.batches, q.byteCount = append(q.batches, b), q.byteCount+b.countBytes(); q.byteCount >= spillBytes {
 			q.spillBatchesLocked()
 		}

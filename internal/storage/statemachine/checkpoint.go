@@ -69,10 +69,9 @@ func (m *Machine) submitBatch() {
 	m.jobs <- func() {
 		b.spareWrites, m.spareWrites = m.spareWrites, nil
 		writes := m.applyBatch(b, checkpoint.encodeFields())
-		if m.sweep.observeWrites(writes); len(m.changeQueues) == 0 { // A queue may retain writes.
-			clear(writes)
-			m.spareWrites = writes[:0]
-		}
+		m.sweep.observeWrites(writes)
+		clear(writes)
+		m.spareWrites = writes[:0]
 		close(b.applied)
 	}
 }

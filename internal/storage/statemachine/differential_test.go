@@ -121,7 +121,7 @@ func runSideEffect(t *testing.T, random *rand.Rand, m *Machine, reference *comma
 		}
 		m.PrefetchMemory(payloads)
 	case 2:
-		m.HasPrefetched(m.Prefetch(other.Payload))
+		m.HasPrefetched(m.Prefetch(other.Keys, other.Payload))
 	case 3:
 		m.DryRunWrite(other.position.Timestamp, other.Payload)
 	case 4:

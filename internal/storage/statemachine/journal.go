@@ -3,7 +3,6 @@ package statemachine
 import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/slab"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -57,8 +56,6 @@ type journal struct {
 	countedBytes int
 	// lookahead has rows of the store, which are current for a key only until log releases a later change of it.
 	lookahead command.Lookahead
-
-	dataSlabs slab.Allocator[byte]
 }
 
 func newJournal() journal { return journal{log: newChangeLog(0)} }
@@ -76,7 +73,7 @@ func (j *journal) appendChange(position order.Position, key []byte, v version) *
 	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: rowformat.GetRecordSlot(key)})
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
-	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), largeValue: v.largeValue, position: position, keyLength: int32(len(key)), exists: v.exists}
+	*c = change{data: j.log.allocateData(len(key) + len(v.value)), largeValue: v.largeValue, position: position, keyLength: int32(len(key)), exists: v.exists}
 	copy(c.data[copy(c.data, key):], v.value)
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size

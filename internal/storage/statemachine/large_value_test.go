@@ -70,7 +70,7 @@ func TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn(t *testing.T) {
 				allocatedBytes := measureAllocatedBytes(func() {
 					for _, lines := range slices.Repeat(workload.operations, workload.repeatCount) {
 						operation := compileLines(t, lines...)
-						d.Prefetch(operation.Payload)
+						d.Prefetch(operation.Keys, operation.Payload)
 						d.Read(order.NewInstant(d.position.Timestamp), operation.Payload)
 						d.position.Timestamp++
 						d.Execute(d.position, operation.Keys, operation.Payload, false)

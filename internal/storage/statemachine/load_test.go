@@ -129,7 +129,7 @@ func BenchmarkFullLoad(b *testing.B) {
 		*newest = generator.appendTick((*newest)[:0])
 		loopStart := time.Now()
 		for _, operation := range *newest {
-			d.Prefetch(operation.Payload)
+			d.Prefetch(operation.Keys, operation.Payload)
 		}
 		d.runTick(tick, prefetched[(tick+1)%len(prefetched)])
 		tickTimes[tick] = time.Since(loopStart)

@@ -138,7 +138,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 		flushRequests: make(chan flushRequest, maxQueuedJobs),
 	}
 	m.sweep = sweepState{store: rows, refundSearches: map[string]*refundSearch{}, emptyRanges: map[string]string{}}
-	m.prefetchKey, m.lookahead.visitKey = m.overlay.prefetch, m.lookahead.addKey
+	m.prefetchKey = m.overlay.prefetch
 	m.readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	m.workers.Go(m.runWriter)
 	m.workers.Go(m.overlay.prefetcher.runWorker)

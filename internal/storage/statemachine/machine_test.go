@@ -134,7 +134,8 @@ func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
 	hooked.beforeGet = func() { t.Error("the partition loop read the disk") }
 	for index := range 3 {
 		for _, line := range []string{"INCR stock", fmt.Sprintf("ONCE token%d INCR sold", index)} {
-			d.Prefetch(compileLine(t, line).Payload)
+			operation := compileLine(t, line)
+			d.Prefetch(operation.Keys, operation.Payload)
 			d.requireReply(line, fmt.Sprint(":", index+1))
 		}
 		d.Checkpoint(d.position, nil)
@@ -159,7 +160,8 @@ func TestPrefetchedRowsAreNotReadOnThePartitionLoop(t *testing.T) {
 	d.overlay.dropRows()
 	hooked.beforeGet = func() { t.Error("the partition loop read the store") }
 	for line, expected := range map[string]string{"INCR stock": ":42", "ONCE token SET seat x NX": "OK", "GET missing": "$-1"} {
-		d.Prefetch(compileLine(t, line).Payload)
+		operation := compileLine(t, line)
+		d.Prefetch(operation.Keys, operation.Payload)
 		for d.overlay.newestCached.isPending {
 			time.Sleep(time.Millisecond)
 			d.Checkpoint(d.position, nil)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -34,22 +35,21 @@ type prefetchBatch struct {
 	ticket  int64
 }
 
-// Prefetch starts to read from disk the rows that payload will need. It returns an argument for HasPrefetched,
+// NeedsPrefetch reports whether Prefetch could read anything. The loop may call it while another goroutine executes.
+func (m *Machine) NeedsPrefetch(keys []order.KeyHash, _ []byte) bool {
+	return !m.store.IsResident() && (m.overlay.pages.isActive() || len(keys) == 0 || m.store.MayHaveEvicted(keys))
+}
+
+// Prefetch starts to read from disk the rows that payload, which declares keys, will need. It returns an argument for HasPrefetched,
 // or 0 if the rows are in memory. It affects only latency.
-func (m *Machine) Prefetch(payload []byte) (ticket int64) {
-	if m.store.IsResident() {
+func (m *Machine) Prefetch(keys []order.KeyHash, payload []byte) (ticket int64) {
+	if !m.NeedsPrefetch(keys, payload) {
 		return 0
 	}
 	o := m.overlay
 	o.pages.requestPages(payload)
 	o.hasFoundStoredLargeValue, o.hasFoundPendingRow = false, false
-	if l := &m.lookahead; l.collectKeys(payload) {
-		for _, key := range m.store.SelectEvicted(l.keys) {
-			o.prefetch(key)
-		}
-	} else {
-		command.VisitStorageKeys(payload, m.prefetchKey)
-	}
+	command.VisitStorageKeys(payload, m.prefetchKey)
 	if o.hasFoundStoredLargeValue {
 		command.VisitReturnedRows(payload, o.prefetchLargeValue)
 	}

@@ -96,7 +96,7 @@ func (m *Machine) serveSnapshotRequests(executed order.Position) {
 func (m *Machine) submitSnapshot(snapshot *Snapshot, deliver func(*Snapshot)) {
 	m.SubmitRows()
 	m.jobs <- func() {
-		snapshot.newerWrites = snapshot.newerRows.buildWrites(m.store)
+		snapshot.newerWrites = copyWrites(snapshot.newerRows.buildWrites(m.store))
 		snapshot.newerRows = batch{}
 		snapshot.rows = m.store.NewSnapshot()
 		if snapshot.changes != nil {
@@ -120,7 +120,7 @@ func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bo
 
 // scanStoredRows is Scan with the dropped tokens that this replica has not discarded yet.
 func (s *Snapshot) scanStoredRows(from, to []byte, visit func(storageKey, value []byte) bool) {
-	newer, shouldContinue := skipWritesBelow(s.newerWrites, string(from)), true
+	newer, shouldContinue := store.SkipWritesBelow(s.newerWrites, string(from)), true
 	// visitNewer visits the newer rows below limit, or all of them if limit is nil.
 	visitNewer := func(limit []byte) {
 		for ; shouldContinue && len(newer) > 0 && (limit == nil || newer[0].Key < string(limit)); newer = newer[1:] {

@@ -185,7 +185,7 @@ func BenchmarkSteadyBooking(b *testing.B) {
 			flushTick, unflushedBytes = tick, 0
 		}
 		for _, operation := range operations {
-			d.Prefetch(operation.Payload)
+			d.Prefetch(operation.Keys, operation.Payload)
 		}
 		prefetched[tick%len(prefetched)] = operations
 		tick++

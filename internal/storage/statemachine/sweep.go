@@ -173,21 +173,15 @@ func (s *sweepState) observeWrites(writes []store.Write) {
 	}
 }
 
-// iterateStoredRows yields the keys in [from, to) of the sorted writes, other than deletions.
+// iterateStoredRows yields copies of the keys in [from, to) of the sorted writes, other than deletions.
 func iterateStoredRows(writes []store.Write, from, to string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for _, write := range skipWritesBelow(writes, from) {
-			if write.Key >= to || !write.IsDeleted && !yield(write.Key) {
+		for _, write := range store.SkipWritesBelow(writes, from) {
+			if write.Key >= to || !write.IsDeleted && !yield(strings.Clone(write.Key)) {
 				return
 			}
 		}
 	}
-}
-
-// skipWritesBelow returns the sorted writes whose key is at least from.
-func skipWritesBelow(writes []store.Write, from string) []store.Write {
-	index, _ := slices.BinarySearchFunc(writes, from, func(write store.Write, key string) int { return strings.Compare(write.Key, key) })
-	return writes[index:]
 }
 
 // resetScans must follow a replacement of the store's content.

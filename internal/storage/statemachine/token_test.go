@@ -65,7 +65,7 @@ func (d *tokenDriver) proposeOperation(operation command.Operation, err error) s
 }
 
 func (d *tokenDriver) executeProposal(p loggedProposal) {
-	d.Prefetch(p.Payload)
+	d.Prefetch(p.Keys, p.Payload)
 	d.PrefetchMemory([][]byte{p.Payload})
 	if reply, _ := d.Execute(p.position, p.Keys, p.Payload, true); string(reply) != p.reply {
 		d.t.Fatalf("payload %q at %v replied %.80q, expected %.80q", p.Payload, p.position, reply, p.reply)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
@@ -59,7 +60,7 @@ func (s *fileStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte
 	return s.table.ResolveRows(buffer, rows)
 }
 
-func (s *fileStore) SelectEvicted(keys [][]byte) [][]byte { return s.table.SelectEvicted(keys) }
+func (s *fileStore) MayHaveEvicted(keys []order.KeyHash) bool { return s.table.MayHaveEvicted(keys) }
 
 func (s *fileStore) updateTableLimit() {
 	s.writeMutex.Lock()

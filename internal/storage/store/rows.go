@@ -3,13 +3,9 @@ package store
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
-
-// copyLookahead is how many writes ahead appendBatch prefetches their values.
-const copyLookahead = 8
 
 // unflushedBatch describes a layer in memory.
 type unflushedBatch struct {
@@ -49,9 +45,8 @@ func (g *generation) appendBatch(writes []Write, header []byte) {
 	}
 	writer, row := g.store.chunks.NewWriter(len(writes), maxBytes), sortedrun.Row{}
 	for index := range writes {
-		cacheline.PrefetchSlice(writes[min(index+copyLookahead, len(writes)-1)].Value)
 		convertWrite(&writes[index], &row)
-		writer.AddRow(&row)
+		writer.AddRow(&row, writes[index].GetHash())
 	}
 	layer, byteCount := writer.FinishLayer()
 	defer layer.ReleaseReference()

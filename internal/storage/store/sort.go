@@ -1,36 +1,35 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
-	"strings"
+	"sort"
 	"sync"
 )
 
 const (
-	// digitSize is the number of key bytes that one level of the sort orders.
-	digitSize = 4
-	// Groups below these sizes are sorted by comparing their digits, or their whole keys.
-	minRadixSortCount, minDigitSortCount = 128, 6
+	// digitSize is the number of key bytes that a sortEntry holds.
+	digitSize = 8
+	// A group of minBucketedCount entries is divided into buckets by up to maxBucketBits bits of their digits.
+	minBucketedCount, maxBucketBits = 12, 10
 )
 
-// sortEntry packs a digit of a write's key above the write's index.
-type sortEntry uint64
+type sortEntry struct {
+	digit uint64
+	index uint32 // of the write
+	// isReplaced means that the next entry has the same key.
+	isReplaced bool
+}
 
-func (e sortEntry) getIndex() int    { return int(uint32(e)) }
-func (e sortEntry) getDigit() uint32 { return uint32(e >> 32) }
-
-// writeSorter is a most-significant-digit radix sort. It moves entries without pointers, and each write only once.
+// writeSorter is a stable most-significant-digit radix sort. It moves entries without pointers.
 type writeSorter struct {
-	writes           []Write
+	writes           []Write // a copy
 	entries, scratch []sortEntry
-	hasRepeatedKey   bool
+	bucketEnds       [1 << maxBucketBits]uint32
 }
 
 var writeSorters = sync.Pool{New: func() any { return new(writeSorter) }}
-
-func compareKeys(a, b Write) int { return strings.Compare(a.Key, b.Key) }
 
 // getSortedWrites returns writes if their keys ascend strictly, and otherwise a sorted copy.
 func getSortedWrites(writes []Write) []Write {
@@ -42,102 +41,121 @@ func getSortedWrites(writes []Write) []Write {
 	return writes
 }
 
+// SkipWritesBelow returns those of the sorted writes whose key is at least from.
+func SkipWritesBelow(writes []Write, from string) []Write {
+	return writes[sort.Search(len(writes), func(index int) bool { return writes[index].Key >= from }):]
+}
+
 // SortWrites sorts writes by key in place, and returns them with only the last write of each key. That gets the IsInsertion of the first.
 func SortWrites(writes []Write) []Write {
 	s := writeSorters.Get().(*writeSorter)
 	defer writeSorters.Put(s)
-	s.writes, s.entries, s.scratch, s.hasRepeatedKey = writes, s.entries[:0], slices.Grow(s.scratch, len(writes)), false
+	s.writes, s.entries, s.scratch = append(s.writes[:0], writes...), s.entries[:0], slices.Grow(s.scratch, len(writes))
 	for index := range writes {
-		s.entries = append(s.entries, sortEntry(index))
+		s.entries = append(s.entries, sortEntry{index: uint32(index)})
 	}
-	s.sortGroup(s.entries, 0)
-	s.permuteWrites()
-	if s.writes = nil; !s.hasRepeatedKey {
-		return writes
-	}
+	s.sortByKeys(s.entries, 0)
 	distinct := writes[:0]
-	for index := range writes {
-		if index+1 == len(writes) || writes[index].Key != writes[index+1].Key {
-			distinct = append(distinct, writes[index])
+	for position, entry := range s.entries {
+		if write := &s.writes[entry.index]; entry.isReplaced {
+			s.writes[s.entries[position+1].index].IsInsertion = write.IsInsertion
 		} else {
-			writes[index+1].IsInsertion = writes[index].IsInsertion
+			distinct = append(distinct, *write)
 		}
 	}
 	clear(writes[len(distinct):])
+	clear(s.writes)
 	return distinct
 }
 
-// sortGroup sorts entries in index order whose keys, padded with zeros, are equal before offset.
-func (s *writeSorter) sortGroup(group []sortEntry, offset int) {
-	if len(group) < minDigitSortCount || !s.loadDigits(group, offset) {
-		slices.SortFunc(group, s.compareEntries)
+// sortByKeys sorts entries whose keys, padded with zeros, are equal before offset.
+func (s *writeSorter) sortByKeys(group []sortEntry, offset int) {
+	if offset > 0 && s.markRepeatedKeys(group) {
 		return
 	}
-	if len(group) < minRadixSortCount {
-		slices.Sort(group)
-	} else if !slices.IsSorted(group) {
-		sortByDigit(group, s.scratch[:len(group)])
+	hasBytes := false
+	for position := range group {
+		key := s.writes[group[position].index].GetKey()
+		hasBytes = hasBytes || len(key) > offset
+		if key = key[min(offset, len(key)):]; len(key) < digitSize {
+			var padded [digitSize]byte
+			copy(padded[:], key)
+			key = padded[:]
+		}
+		group[position].digit, group[position].isReplaced = binary.BigEndian.Uint64(key), false
 	}
-	for start, end := 0, 1; start < len(group); start, end = end, end+1 {
-		for end < len(group) && group[end].getDigit() == group[start].getDigit() {
+	if hasBytes {
+		s.sortByDigits(group, offset)
+		return
+	}
+	slices.SortStableFunc(group, func(a, b sortEntry) int { return len(s.writes[a.index].Key) - len(s.writes[b.index].Key) })
+	s.markRepeatedKeys(group)
+}
+
+// markRepeatedKeys sets isReplaced, and reports whether all keys are equal.
+func (s *writeSorter) markRepeatedKeys(group []sortEntry) (areEqual bool) {
+	areEqual = true
+	for position := 1; position < len(group); position++ {
+		previous := &group[position-1]
+		previous.isReplaced = s.writes[previous.index].Key == s.writes[group[position].index].Key
+		areEqual = areEqual && previous.isReplaced
+	}
+	return areEqual
+}
+
+// sortByDigits is sortByKeys for entries that have their digits at offset.
+func (s *writeSorter) sortByDigits(group []sortEntry, offset int) {
+	shift := 0
+	if len(group) < minBucketedCount {
+		sortByInsertion(group)
+	} else {
+		shift = s.distributeEntries(group)
+	}
+	for start, end := 0, 1; end < len(group); start, end = end, end+1 {
+		for end < len(group) && (group[end].digit^group[start].digit)>>(shift&63) == 0 {
 			end++
 		}
-		if end-start > 1 {
-			s.sortGroup(group[start:end], offset+digitSize)
+		if end-start > 1 && shift > 0 {
+			s.sortByDigits(group[start:end], offset)
+		} else if end-start > 1 {
+			s.sortByKeys(group[start:end], offset+digitSize)
 		}
 	}
 }
 
-func (s *writeSorter) compareEntries(a, b sortEntry) int {
-	if comparison := strings.Compare(s.writes[a.getIndex()].Key, s.writes[b.getIndex()].Key); comparison != 0 {
-		return comparison
-	}
-	s.hasRepeatedKey = true
-	return cmp.Compare(a.getIndex(), b.getIndex())
-}
-
-// loadDigits sets the digits to the key bytes at offset, and reports whether any key is longer than offset.
-func (s *writeSorter) loadDigits(group []sortEntry, offset int) (hasBytes bool) {
-	for position, entry := range group {
-		var digit [digitSize]byte
-		if key := s.writes[entry.getIndex()].Key; len(key) > offset {
-			copy(digit[:], key[offset:])
-			hasBytes = true
+func sortByInsertion(group []sortEntry) {
+	for end, entry := range group {
+		for ; end > 0 && group[end-1].digit > entry.digit; end-- {
+			group[end] = group[end-1]
 		}
-		group[position] = sortEntry(binary.BigEndian.Uint32(digit[:]))<<32 | sortEntry(entry.getIndex())
-	}
-	return hasBytes
-}
-
-// sortByDigit is a stable counting sort of each byte. The even number of passes leaves the result in entries.
-func sortByDigit(entries, scratch []sortEntry) {
-	for shift := 32; shift < 64; shift += 8 {
-		var positions [256]uint32
-		for _, entry := range entries {
-			positions[byte(entry>>shift)]++
-		}
-		var total uint32
-		for value, count := range &positions {
-			positions[value], total = total, total+count
-		}
-		for _, entry := range entries {
-			scratch[positions[byte(entry>>shift)]] = entry
-			positions[byte(entry>>shift)]++
-		}
-		entries, scratch = scratch, entries
+		group[end] = entry
 	}
 }
 
-// permuteWrites moves each write to the position of its entry, one cycle of the permutation at a time.
-func (s *writeSorter) permuteWrites() {
-	for start := range s.entries {
-		if s.entries[start].getIndex() == start {
-			continue
-		}
-		first, target := s.writes[start], start
-		for source := s.entries[target].getIndex(); source != start; target, source = source, s.entries[source].getIndex() {
-			s.writes[target], s.entries[target] = s.writes[source], sortEntry(target)
-		}
-		s.writes[target], s.entries[target] = first, sortEntry(target)
+// distributeEntries sorts group by the highest bits in which the digits differ, and returns the number of lower bits.
+func (s *writeSorter) distributeEntries(group []sortEntry) (shift int) {
+	var differingBits uint64
+	for _, entry := range group {
+		differingBits |= entry.digit ^ group[0].digit
 	}
+	if differingBits == 0 {
+		return 0
+	}
+	bucketBits := min(bits.Len(uint(len(group))), maxBucketBits)
+	shift = max(bits.Len64(differingBits)-bucketBits, 0)
+	ends, scratch, mask := s.bucketEnds[:1<<bucketBits], append(s.scratch, group...), uint64(1)<<bucketBits-1
+	clear(ends)
+	for _, entry := range group {
+		ends[entry.digit>>(shift&63)&mask]++
+	}
+	var total uint32
+	for bucket, count := range ends {
+		ends[bucket], total = total, total+count
+	}
+	for _, entry := range scratch {
+		end := &ends[entry.digit>>(shift&63)&mask]
+		group[*end] = entry
+		*end++
+	}
+	return shift
 }

@@ -9,6 +9,7 @@ package store
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
@@ -45,8 +46,8 @@ type Store interface {
 	GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool)
 	// ResolveResident is GetResident for many rows outside the index, but may skip any. It overwrites elements of rows.
 	ResolveResident(buffer []byte, rows []*rowkey.Lookup) (extended []byte)
-	// SelectEvicted returns those of keys that the row table may not know, in place. It is faster than GetResident.
-	SelectEvicted(keys [][]byte) [][]byte
+	// MayHaveEvicted reports false only if GetResident knows every record that keys declare.
+	MayHaveEvicted(keys []order.KeyHash) bool
 	// IsResident reports whether GetResident knows every key outside the index at present.
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.

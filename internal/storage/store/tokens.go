@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -153,28 +152,24 @@ func (s *TokenStore) GetMany(keys []string, visit func(index int, value []byte, 
 	}
 }
 
-// tokenBatch is the part of a batch that concerns the token table.
+// tokenBatch is a sorted batch, divided at the rows of the token table.
 type tokenBatch struct {
-	writes []Write // sorted
-	bound  rowformat.TokenLifetime
+	lowerRows, writes, higherRows []Write
+	bound                         rowformat.TokenLifetime
 }
 
-// splitBatch appends the writes that are not of the token table to otherRows.
-func (s *TokenStore) splitBatch(writes, otherRows []Write) (batch tokenBatch, extended []Write) {
-	for index := range writes {
-		switch write := &writes[index]; {
-		case isCompactToken(write.Key):
-			batch.writes = append(batch.writes, *write)
-			continue
-		case write.Key == rowformat.TokenBoundKey:
-			batch.bound = rowformat.DecodeDroppedBound(write.Value)
-		case rowformat.IsLegacyToken(write.Key):
-			s.mayHaveLegacyTokens.Store(true)
-		}
-		otherRows = append(otherRows, writes[index])
+// splitBatch needs sorted writes.
+func (s *TokenStore) splitBatch(writes []Write) (batch tokenBatch) {
+	if rest := SkipWritesBelow(writes, rowformat.TokenBoundKey); len(rest) > 0 && rest[0].Key == rowformat.TokenBoundKey {
+		batch.bound = rowformat.DecodeDroppedBound(rest[0].Value)
 	}
-	slices.SortFunc(batch.writes, compareKeys)
-	return batch, otherRows
+	rest := SkipWritesBelow(writes, string(rowformat.RowCompactToken))
+	batch.higherRows = SkipWritesBelow(rest, string(rowformat.RowCompactToken+1))
+	batch.lowerRows, batch.writes = writes[:len(writes)-len(rest)], rest[:len(rest)-len(batch.higherRows)]
+	if slices.ContainsFunc(SkipWritesBelow(batch.lowerRows, string(rowformat.RowToken)), func(write Write) bool { return rowformat.IsLegacyToken(write.Key) }) {
+		s.mayHaveLegacyTokens.Store(true)
+	}
+	return batch
 }
 
 // Apply implements Store.
@@ -185,15 +180,14 @@ func (s *TokenStore) Apply(writes []Write, header []byte) {
 func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows func([]Write, []byte)) {
 	s.applyMutex.Lock()
 	tokens := s.tokens.Load()
-	batch, otherRows := s.splitBatch(writes, s.otherRows[:0])
+	batch := s.splitBatch(writes)
 	dropped := tokens.DropSegments(batch.bound)
 	manifest, err := tokens.Apply(batch.writes)
 	s.stopOnError(err)
 	s.stopOnError(s.limitIndex())
 	manifest = SortWrites(append(manifest, dropped...))
-	// Sorted writes stay sorted.
-	index, _ := slices.BinarySearchFunc(otherRows, string(rowformat.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
-	s.otherRows, s.header = slices.Insert(otherRows, index, manifest...), append(s.header[:0], header...)
+	s.otherRows = append(append(append(s.otherRows[:0], batch.lowerRows...), manifest...), batch.higherRows...)
+	s.header = append(s.header[:0], header...)
 	applyOtherRows(s.otherRows, header)
 	clear(s.otherRows)
 	s.applyMutex.Unlock()

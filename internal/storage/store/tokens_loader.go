@@ -68,7 +68,7 @@ func (l *tokenLoader) writeRows() error {
 }
 
 func (l *tokenLoader) AddChanges(writes []Write) error {
-	batch, otherRows := l.store.splitBatch(writes, nil)
+	batch := l.store.splitBatch(getSortedWrites(writes))
 	l.bound = l.bound.Merge(batch.bound)
 	for _, write := range batch.writes {
 		if write.IsDeleted {
@@ -78,7 +78,7 @@ func (l *tokenLoader) AddChanges(writes []Write) error {
 	if err := l.writeTokens(batch.writes); err != nil {
 		return err
 	}
-	return l.Loader.AddChanges(otherRows)
+	return l.Loader.AddChanges(slices.Concat(batch.lowerRows, batch.higherRows))
 }
 
 func (l *tokenLoader) writeTokens(writes []Write) error {

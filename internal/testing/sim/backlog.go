@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/vurelia/onetrip/internal/consensus/replica"
+import (
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
 
 // longRowBytes is the size of each written row under Options.HasLongRows. Three of them fill a replica's journal.
 const longRowBytes = 6 << 20
@@ -38,7 +41,7 @@ func (m *machine) LoadLongRows(_ []Key, _ []byte, cursor int) int {
 }
 
 // Prefetch implements replica.StateMachine.
-func (m *machine) Prefetch([]byte) replica.PrefetchTicket {
+func (m *machine) Prefetch([]order.KeyHash, []byte) replica.PrefetchTicket {
 	m.checkAccess()
 	return 1
 }
@@ -46,4 +49,4 @@ func (m *machine) Prefetch([]byte) replica.PrefetchTicket {
 // HasPrefetched implements replica.StateMachine. It fails as often as WaitForStore.
 func (m *machine) HasPrefetched(replica.PrefetchTicket) bool { return m.WaitForStore() }
 
-func (m *machine) NeedsPrefetch([]byte) bool { return true }
+func (m *machine) NeedsPrefetch([]order.KeyHash, []byte) bool { return true }
