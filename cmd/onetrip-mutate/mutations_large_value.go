@@ -24,7 +24,7 @@ var largeValueMutations = []mutation{
 		"s.stopOnError(g.flushBatchesLocked())", "",
 		"storage/store.TestStreamedBatchOverridesUnflushedOne"},
 	{"large value: a snapshot holds only the head of a record", "storage/statemachine/journal.go",
-		"new(*j.log.getChange(entry.number)))", "new(*j.log.getChange(entry.number)))\nb.changes[len(b.changes)-1].largeValue = nil",
+		"new(*j.log.getChange(entry.number)), 0)", "new(*j.log.getChange(entry.number)), 0)\nb.changes[len(b.changes)-1].largeValue = nil",
 		"storage/statemachine.TestLargeValuesBehaveAsWholeRows"},
 	{"streamed batch: a fill overwrites one of its rows", "storage/store/streamed.go",
 		"s.updateTableLocked(", "s.applyFillsLocked()\ns.updateTableLocked(",

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 const (
@@ -124,9 +125,10 @@ type RowReader interface {
 	rowformat.RowScanner
 }
 
-// RowPrefetcher is a RowReader that can load rows into the processor's cache together.
-type RowPrefetcher interface {
-	PrefetchRows(storageKeys [][]byte)
+// RowResolver is a RowReader that can look up rows together.
+type RowResolver interface {
+	// ResolveRows may skip any of rows, and overwrite its elements. The values are valid until the next call.
+	ResolveRows(rows []*rowkey.Lookup)
 }
 
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
@@ -183,15 +185,28 @@ func readRecord(rows RowReader, recordKey []byte) (stored rowformat.Record) {
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
-	if prefetcher, ok := rows.(RowPrefetcher); ok {
-		prefetcher.PrefetchRows(recordKeys)
-	}
 	const typicalRefundCount = 2
-	keys, counters := make([][]byte, 0, (1+typicalRefundCount)*len(recordKeys)), make([][]byte, 0, typicalRefundCount*len(recordKeys))
-	for _, recordKey := range recordKeys {
-		keys = append(keys, rowformat.GetClientKey(recordKey))
-		for _, refund := range readRecord(rows, recordKey).Refunds {
-			counters = append(counters, bytes.Clone(refund.Counter))
+	lookups, unresolved := make([]rowkey.Lookup, len(recordKeys)), make([]*rowkey.Lookup, len(recordKeys))
+	keys, counters := make([][]byte, 0, (1+typicalRefundCount)*len(recordKeys)), make([][]byte, 0, typicalRefundCount*maxSweepRows)
+	for index, recordKey := range recordKeys {
+		lookups[index], unresolved[index], keys = rowkey.NewLookup(recordKey), &lookups[index], append(keys, rowformat.GetClientKey(recordKey))
+	}
+	if resolver, ok := rows.(RowResolver); ok {
+		resolver.ResolveRows(unresolved)
+	}
+	var refunds []rowformat.StoredRefund
+	for _, row := range lookups {
+		if !row.IsResolved {
+			row.Value, row.Exists = rows.Get(row.Key)
+		}
+		if stored := (rowformat.Record{Refunds: refunds[:0]}); row.Exists && stored.DecodeRecord(row.Value) == nil {
+			refunds = stored.Refunds
+			for _, refund := range refunds {
+				// Consecutive keys often share their counters.
+				if !slices.ContainsFunc(counters[max(len(counters)-typicalRefundCount, 0):], func(counter []byte) bool { return bytes.Equal(counter, refund.Counter) }) {
+					counters = append(counters, refund.Counter)
+				}
+			}
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)

@@ -23,9 +23,9 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 			hashes[offset] = keyHash(r.Hash)
 		}
 		t.mutex.Lock()
-		t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].Key })
-		for _, r := range group {
-			if value, exists, isKnown := t.findValueLocked(keyHash(r.Hash), r.Key); isKnown && len(value) <= maxOverwrittenValueSize {
+		slotIndexes := t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].Key })
+		for offset, r := range group {
+			if value, exists, isKnown := t.findValueLocked(keyHash(r.Hash), r.Key, int(slotIndexes[offset])); isKnown && len(value) <= maxOverwrittenValueSize {
 				buffer = append(buffer, value...)
 				r.Value, r.Exists, r.IsResolved = slices.Clip(buffer[len(buffer)-len(value):]), exists, true
 			}
@@ -53,7 +53,8 @@ func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
 }
 
 // prefetchRows loads the slots of up to prefetchCount hashes, and then each row that they name, or else the fingerprint of its key.
-func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) {
+// It returns for each the first slot that is empty or has its tag.
+func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) (slotIndexes [prefetchCount]uint16) {
 	t.index.prefetchSlots(hashes)
 	for index, hash := range hashes {
 		tag := hash.getTag()
@@ -62,11 +63,12 @@ func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) {
 		for ; s != emptySlot && s.getTag() != tag; s = p.getSlot(slotIndex) {
 			slotIndex = getNextIndex(slotIndex)
 		}
-		if s != emptySlot {
+		if slotIndexes[index] = uint16(slotIndex); s != emptySlot {
 			r := t.getRow(s.getAddress())
 			cacheline.PrefetchSlice(r[:min(typicalRowSize, len(r))])
 		} else if t.evicted.count > 0 {
 			t.evicted.prefetchSlot(hashOwner(getKey(index)))
 		}
 	}
+	return slotIndexes
 }

@@ -76,13 +76,13 @@ func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) 
 	hash := t.hashKey(key)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	value, exists, isKnown := t.findValueLocked(hash, key)
+	value, exists, isKnown := t.findValueLocked(hash, key, hash.getTag().getHomeIndex())
 	return append(buffer, value...), exists, isKnown
 }
 
 // findValueLocked returns a value that is valid while the caller holds the mutex.
-func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists, isKnown bool) {
-	p, slotIndex, r := t.findRow(hash, key)
+func (t *Table) findValueLocked(hash keyHash, key []byte, firstIndex int) (value []byte, exists, isKnown bool) {
+	p, slotIndex, r := t.findRowFrom(hash, key, firstIndex)
 	if r == nil {
 		return nil, false, t.isKnownAbsentLocked(key)
 	}
@@ -293,9 +293,14 @@ func (t *Table) hashKey(key []byte) keyHash { return keyHash(rowkey.HashKey(key)
 
 // findRow returns the slot and the row of key, or the empty slot for it and nil.
 func (t *Table) findRow(hash keyHash, key []byte) (p *page, slotIndex int, found row) {
+	return t.findRowFrom(hash, key, hash.getTag().getHomeIndex())
+}
+
+// findRowFrom is findRow for a search that has reached the slot firstIndex.
+func (t *Table) findRowFrom(hash keyHash, key []byte, firstIndex int) (p *page, slotIndex int, found row) {
 	tag := hash.getTag()
 	p = t.index.getPage(tag)
-	for slotIndex = tag.getHomeIndex(); ; slotIndex = getNextIndex(slotIndex) {
+	for slotIndex = firstIndex; ; slotIndex = getNextIndex(slotIndex) {
 		s := p.getSlot(slotIndex)
 		if s == emptySlot {
 			return p, slotIndex, nil

@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
-// prefetchDistance is how many changes ahead collectWrites prefetches their content.
+// prefetchDistance is how many changes ahead a sequential access prefetches them.
 const prefetchDistance = 8
 
 // batch is the changes of consecutive checkpoints, in execution order.
@@ -28,13 +28,13 @@ type batch struct {
 	spareWrites     []store.Write // an empty buffer, which the writer sets
 }
 
-// countChangesFrom must follow each append to changes, with its previous length.
-func (b *batch) countChangesFrom(start int) {
-	for _, c := range b.changes[start:] {
-		b.byteCount += rowOverhead
-		if b.countChange(c, 1); c.isLarge() {
-			b.replaceLargeChange(c)
-		}
+// addChange does not access c if it has a journalEntry.shortSize.
+func (b *batch) addChange(c *change, shortSize int) {
+	if b.changes, b.byteCount = append(b.changes, c), b.byteCount+rowOverhead+shortSize; shortSize > 0 {
+		return
+	}
+	if b.countChange(c, 1); c.isLarge() {
+		b.replaceLargeChange(c)
 	}
 }
 

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"sync"
 
@@ -55,6 +56,20 @@ func newChangeLog(first changeNumber) changeLog {
 
 func getTag(hash uint64) byte { return byte(hash >> 56) }
 
+// matchTag returns a bit for each slot that has the tag of hash.
+func (b *changeBucket) matchTag(hash uint64) (matches uint64) {
+	const lowBits, highBits = 0x0101010101010101, 0x8080808080808080
+	findZeroBytes := func(word uint64) uint64 { return ^(word&^highBits + (highBits - lowBits) | word) & highBits }
+	pattern := uint64(getTag(hash)) * lowBits
+	return findZeroBytes(binary.LittleEndian.Uint64(b.tags[:])^pattern)>>7 | uint64(uint32(findZeroBytes(uint64(binary.LittleEndian.Uint32(b.tags[8:]))^pattern)))>>6
+}
+
+// getFirstSlot returns the slot of the lowest bit of matches.
+func getFirstSlot(matches uint64) int {
+	bit := bits.TrailingZeros64(matches)
+	return bit/8 + bit%2*8
+}
+
 func (l *changeLog) isRetained(number changeNumber) bool { return number-l.first < l.next-l.first }
 
 func (l *changeLog) getChange(number changeNumber) *change {
@@ -75,6 +90,7 @@ func (l *changeLog) allocateChange() *change {
 		}
 	}
 	l.next++
+	cacheline.Prefetch(&l.slabs[len(l.slabs)-1].changes[(l.next+prefetchDistance)%changesPerSlab])
 	return l.getChange(l.next - 1)
 }
 
@@ -112,8 +128,8 @@ func (l *changeLog) rebuildBuckets(bucketCount int) {
 func (l *changeLog) findLatest(key []byte, hash uint64) (*change, *changeNumber) {
 	for probeCount := range l.buckets {
 		b := l.getBucket(hash, probeCount)
-		for slot := bytes.IndexByte(b.tags[:], getTag(hash)); uint(slot) < slotsPerBucket; slot++ {
-			if b.tags[slot] == getTag(hash) && l.isRetained(b.numbers[slot]) {
+		for matches := b.matchTag(hash); matches != 0; matches &= matches - 1 {
+			if slot := getFirstSlot(matches); l.isRetained(b.numbers[slot]) {
 				if c := l.getChange(b.numbers[slot]); c.isLatest && c.hash == hash && bytes.Equal(c.getKey(), key) {
 					return c, &b.numbers[slot]
 				}
@@ -142,8 +158,9 @@ func (l *changeLog) indexLast(hash uint64) (previous *change) {
 func (l *changeLog) insertNumber(hash uint64, number changeNumber) {
 	for probeCount := 0; ; probeCount++ {
 		b := l.getBucket(hash, probeCount)
-		for slot := range b.numbers {
-			if !l.isRetained(b.numbers[slot]) {
+		// Most slots are free, so a search that starts at a random one is predictable.
+		for offset := range uint64(slotsPerBucket) {
+			if slot := (hash>>32 + offset) % slotsPerBucket; !l.isRetained(b.numbers[slot]) {
 				b.tags[slot], b.numbers[slot] = getTag(hash), number
 				return
 			}
@@ -157,8 +174,10 @@ func (l *changeLog) prefetchBucket(hash uint64) { cacheline.Prefetch(l.getBucket
 // guessChange returns a change that probably has hash, or nil. It does not access that change.
 func (l *changeLog) guessChange(hash uint64) *change {
 	b := l.getBucket(hash, 0)
-	if slot := bytes.IndexByte(b.tags[:], getTag(hash)); slot >= 0 && l.isRetained(b.numbers[slot]) {
-		return l.getChange(b.numbers[slot])
+	for matches := b.matchTag(hash); matches != 0; matches &= matches - 1 {
+		if number := b.numbers[getFirstSlot(matches)]; l.isRetained(number) {
+			return l.getChange(number)
+		}
 	}
 	return nil
 }

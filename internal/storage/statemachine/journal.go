@@ -1,6 +1,8 @@
 package statemachine
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -43,6 +45,8 @@ type journalEntry struct {
 	number        changeNumber
 	keyCountDelta int32
 	slot          int32 // of change; see rowformat.GetRecordSlot
+	// shortSize is the size of the change, or 0 if that may be large or counted. It saves a checkpoint a cache miss.
+	shortSize int32
 }
 
 // journal holds the writes that the store lacks.
@@ -70,11 +74,18 @@ func (j *journal) findChange(key []byte, hash uint64) *change {
 
 // appendChange copies key and v.value.
 func (j *journal) appendChange(position order.Position, key []byte, v version) *change {
-	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: rowformat.GetRecordSlot(key)})
+	j.entries = slices.Grow(j.entries, 1)[:len(j.entries)+1]
+	entry := &j.entries[len(j.entries)-1]
+	entry.position, entry.number, entry.keyCountDelta, entry.slot = position, j.log.next, j.nextKeyCountDelta, rowformat.GetRecordSlot(key)
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
-	*c = change{data: j.log.allocateData(len(key) + len(v.value)), largeValue: v.largeValue, position: position, keyLength: int32(len(key)), exists: v.exists}
+	// A composite literal would be built on the stack and copied, which takes several times as long.
+	c.data, c.largeValue, c.position, c.keyLength, c.exists = j.log.allocateData(len(key)+len(v.value)), v.largeValue, position, int32(len(key)), v.exists
+	c.hash, c.previousDistance, c.isLatest, c.isLargeValueRequested, c.isCounted = 0, 0, false, false, false
 	copy(c.data[copy(c.data, key):], v.value)
+	if entry.shortSize = int32(len(c.data)); len(c.data) >= minCountedBytes || c.isLarge() {
+		entry.shortSize = 0
+	}
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size
 	}
@@ -99,22 +110,22 @@ func (j *journal) indexChange(c *change, hash uint64) {
 
 // moveChanges moves the changes at or below through to b, and returns their effect on the key count.
 func (j *journal) moveChanges(through order.Position, b *batch) (keyCountDelta int64) {
-	remaining, start := j.entries[:0], len(b.changes)
+	remaining := j.entries[:0]
 	for _, entry := range j.entries {
 		if through.IsBefore(entry.position) {
 			remaining = append(remaining, entry)
 		} else {
 			keyCountDelta += int64(entry.keyCountDelta)
-			b.changes = append(b.changes, j.log.getChange(entry.number))
+			c := j.log.getChange(entry.number)
+			if entry.shortSize == 0 {
+				j.uncountChange(c)
+			}
+			b.addChange(c, int(entry.shortSize))
 		}
 	}
 	if j.entries, b.firstRemaining = remaining, j.log.next; len(remaining) > 0 {
 		b.firstRemaining = remaining[0].number
 	}
-	for index := start; index < len(b.changes) && j.countedBytes > 0; index++ {
-		j.uncountChange(b.changes[index])
-	}
-	b.countChangesFrom(start)
 	return keyCountDelta
 }
 
@@ -125,9 +136,8 @@ func (j *journal) copyChanges(through order.Position, b *batch) (keyCountDelta i
 			continue
 		}
 		keyCountDelta += int64(entry.keyCountDelta)
-		b.changes = append(b.changes, new(*j.log.getChange(entry.number)))
+		b.addChange(new(*j.log.getChange(entry.number)), 0)
 	}
-	b.countChangesFrom(0)
 	return keyCountDelta
 }
 

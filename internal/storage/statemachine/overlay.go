@@ -53,6 +53,8 @@ type overlay struct {
 	rows       hashindex.Index[row] // needs no seed of its own, since rowkey.HashKey has one
 	journal    journal
 	position   order.Position // of the executing proposal
+	// tokenBound is nil, or the latest version of rowformat.TokenBoundKey, which each write with a token reads.
+	tokenBound *version
 	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
 	// copiedLongBytes is the size of the long rows that it got from there.
@@ -107,11 +109,22 @@ func (o *overlay) releaseValues() {
 
 // getValue returns a whole row that is valid until releaseValues.
 func (o *overlay) getValue(key []byte) ([]byte, bool) {
+	if string(key) == rowformat.TokenBoundKey {
+		return o.getTokenBound(key)
+	}
 	v := o.getVersion(key)
 	if v.largeValue != nil {
 		return v.joinRow(o.store, string(key)), true
 	}
 	return v.value, v.exists
+}
+
+func (o *overlay) getTokenBound(key []byte) ([]byte, bool) {
+	if o.tokenBound == nil {
+		v := o.getVersion(key)
+		o.tokenBound = &version{value: bytes.Clone(v.value), exists: v.exists}
+	}
+	return o.tokenBound.value, o.tokenBound.exists
 }
 
 func (o *overlay) readVersion(key string) version {
@@ -188,6 +201,9 @@ func (o *overlay) putRow(key []byte, v version) {
 }
 
 func (o *overlay) putHashedRow(key []byte, hash uint64, v version) {
+	if string(key) == rowformat.TokenBoundKey {
+		o.tokenBound = nil
+	}
 	c := o.journal.appendChange(o.position, key, v)
 	o.journal.indexChange(c, hash)
 	if r := o.findRow(key, c.hash); r != nil {
@@ -288,7 +304,10 @@ func (o *overlay) cacheRow(r *row) {
 func (o *overlay) evictRows() { o.evictRowsAbove(o.maxCachedBytes) }
 
 // EvictCachedRows empties the cache of stored rows, which no digest covers.
-func (m *Machine) EvictCachedRows() { m.overlay.evictRowsAbove(0) }
+func (m *Machine) EvictCachedRows() {
+	m.overlay.tokenBound = nil
+	m.overlay.evictRowsAbove(0)
+}
 
 func (o *overlay) evictRowsAbove(limitBytes int) {
 	for o.cachedBytes > limitBytes {
@@ -312,7 +331,7 @@ func (o *overlay) dropRows() {
 	for r := o.oldestCached; r != nil; r = r.nextCached {
 		r.isPending = false
 	}
-	o.rows, o.journal = hashindex.New[row](0), newJournal()
+	o.rows, o.journal, o.tokenBound = hashindex.New[row](0), newJournal(), nil
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
 

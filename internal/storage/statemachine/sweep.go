@@ -83,7 +83,7 @@ type sweepState struct {
 	now              order.Timestamp
 	slots            slotmap.Table
 	collected        collectedRows
-	prefetchedValues []byte // a buffer
+	resolvedValues   []byte // a buffer
 	boundCollectedAt order.Timestamp
 	elapsedSearch    command.ElapsedSearch
 	garbageSearch    command.GarbageSearch
@@ -98,13 +98,9 @@ type sweepState struct {
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
 
-// PrefetchRows implements command.RowPrefetcher.
-func (s *sweepState) PrefetchRows(storageKeys [][]byte) {
-	lookups, rows := make([]rowkey.Lookup, len(storageKeys)), make([]*rowkey.Lookup, len(storageKeys))
-	for index, key := range storageKeys {
-		lookups[index], rows[index] = rowkey.NewLookup(key), &lookups[index]
-	}
-	s.prefetchedValues = s.store.ResolveResident(s.prefetchedValues[:0], rows)
+// ResolveRows implements command.RowResolver.
+func (s *sweepState) ResolveRows(rows []*rowkey.Lookup) {
+	s.resolvedValues = s.store.ResolveResident(s.resolvedValues[:0], rows)
 }
 
 // Scan collects the rows for which visit returns true.
