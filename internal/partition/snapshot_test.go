@@ -42,8 +42,8 @@ func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *statemac
 	snapshot := <-snapshots
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	testutil.RequireNoError(t, snapshot.WriteThrottled(&stream, func(int) {}))
-	staged, err := stateMachine.ReceiveSnapshot(&stream)
+	testutil.RequireNoError(t, snapshot.WriteThrottled(&stream, nil, func(int) {}))
+	staged, err := stateMachine.ReceiveSnapshot(&stream, nil)
 	testutil.RequireNoError(t, err)
 	return p, staged
 }

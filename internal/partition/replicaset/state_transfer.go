@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -22,7 +23,7 @@ const methodSnapshot rpc.Method = "snapshot"
 // registerMethods registers the call method that sends a snapshot to another replica.
 func (s *Set) registerMethods() { rpc.AddStreamMethod(s.Calls, methodSnapshot, s.sendSnapshot) }
 
-// fetchSnapshot stages a snapshot from the replica at source.
+// fetchSnapshot stages a snapshot from the replica at source, which sends only the rows that differ here.
 func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -30,6 +31,15 @@ func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, sourc
 	if err != nil {
 		return nil, err
 	}
+	local, err := s.Views.FindLocalPartition(id)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := local.TakeSnapshot(ctx, order.Position{})
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
 	connection, err := s.Calls.OpenStream(ctx, target, methodSnapshot, id)
 	if err != nil {
 		return nil, fmt.Errorf("request a snapshot from %s: %w", s.Views.GetCluster().Sites[source].Name, err)
@@ -38,10 +48,12 @@ func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, sourc
 	if receiver == nil {
 		return nil, fmt.Errorf("partition %d has left this node", id)
 	}
-	return receiver.ReceiveSnapshot(bufio.NewReader(connection))
+	base := rows.NewTransferBase(connection)
+	defer base.Close()
+	return receiver.ReceiveSnapshot(bufio.NewReader(connection), base)
 }
 
-func (s *Set) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.ReadWriter) error {
+func (s *Set) sendSnapshot(ctx context.Context, id placement.PartitionID, connection io.ReadWriter) error {
 	source, err := s.Views.FindLocalPartition(id)
 	if err != nil {
 		return err
@@ -52,7 +64,7 @@ func (s *Set) sendSnapshot(ctx context.Context, id placement.PartitionID, output
 	}
 	defer snapshot.Close()
 	resumeTime := time.Now()
-	return snapshot.WriteThrottled(output, func(byteCount int) {
+	return snapshot.WriteThrottled(connection, connection, func(byteCount int) {
 		time.Sleep(time.Until(resumeTime))
 		resumeTime = resumeTime.Add(time.Duration(byteCount) * time.Second / snapshotBytesPerSecond)
 	})

@@ -36,7 +36,7 @@ func BenchmarkSnapshotTransfer(b *testing.B) {
 			err := writeSnapshot(snapshot, writer)
 			writer.CloseWithError(err)
 		}()
-		staged, err := target.ReceiveSnapshot(reader)
+		staged, err := target.ReceiveSnapshot(reader, nil)
 		testutil.RequireNoError(b, err)
 		_, err = target.Install(staged)
 		testutil.RequireNoError(b, err)

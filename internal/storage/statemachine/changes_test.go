@@ -68,7 +68,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 		source := newChangingSource(t, limits)
 		source.changeRows(4000, 1500)
 		var stream bytes.Buffer
-		err := source.takeSnapshotWithChanges(t).WriteThrottled(&stream, func(int) {
+		err := source.takeSnapshotWithChanges(t).WriteThrottled(&stream, nil, func(int) {
 			source.changeRows(200, 1500)
 			source.changeRows(200, 1500)
 		})
@@ -76,7 +76,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 
 		disk := disktest.New(2)
 		target, _ := openMachine(t, disk, limits)
-		staged, err := target.ReceiveSnapshot(&stream)
+		staged, err := target.ReceiveSnapshot(&stream, nil)
 		testutil.RequireNoError(t, err)
 		installed, err := target.Install(staged)
 		testutil.RequireNoError(t, err)
@@ -109,7 +109,7 @@ func TestInstallFailsTheSendersTransfers(t *testing.T) {
 	source := newChangingSource(t, largeLimits)
 	snapshot := source.takeSnapshotWithChanges(t)
 	stream, _ := history{{key: "a"}}.exportState(t, 1)
-	staged, err := source.ReceiveSnapshot(bytes.NewReader(stream))
+	staged, err := source.ReceiveSnapshot(bytes.NewReader(stream), nil)
 	testutil.RequireNoError(t, err)
 	_, err = source.Install(staged)
 	testutil.RequireNoError(t, err)

@@ -13,7 +13,7 @@ func TestInstallEndsFeedReaders(t *testing.T) {
 	m := newChangingSource(t, largeLimits)
 	reader := m.AddFeedReader()
 	stream, _ := history{{key: "a"}}.exportState(t, 1)
-	staged, err := m.ReceiveSnapshot(bytes.NewReader(stream))
+	staged, err := m.ReceiveSnapshot(bytes.NewReader(stream), nil)
 	testutil.RequireNoError(t, err)
 	installed, err := m.Install(staged)
 	testutil.RequireNoError(t, err)

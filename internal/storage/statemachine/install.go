@@ -49,8 +49,8 @@ func (s *Staged) Discard() {
 }
 
 // ReceiveSnapshot reads what Snapshot.WriteThrottled wrote, and no byte more, and syncs it to disk
-// beside the current rows. Any goroutine may call it.
-func (m *Machine) ReceiveSnapshot(input io.Reader) (*Staged, error) {
+// beside the current rows. base is nil if the sender has no hashInput. Any goroutine may call it.
+func (m *Machine) ReceiveSnapshot(input io.Reader, base *TransferBase) (*Staged, error) {
 	reader := frameReader{input: input}
 	received, err := reader.readHeader(m.options)
 	if err != nil {
@@ -61,7 +61,7 @@ func (m *Machine) ReceiveSnapshot(input io.Reader) (*Staged, error) {
 		return nil, wrapStagingError(err)
 	}
 	staged := &Staged{m, received, loader}
-	if err := staged.loadContent(&reader); err != nil {
+	if err := staged.loadContent(&reader, base); err != nil {
 		staged.Discard()
 		return nil, fmt.Errorf("receive snapshot at %v: %w", staged.header.Position, err)
 	}
@@ -69,11 +69,11 @@ func (m *Machine) ReceiveSnapshot(input io.Reader) (*Staged, error) {
 }
 
 // loadContent passes the frames after the header to the loader, and finishes it.
-func (s *Staged) loadContent(reader *frameReader) error {
+func (s *Staged) loadContent(reader *frameReader, base *TransferBase) error {
 	first := s.header.Position
 	s.machine.received.Store(&receivedPositions{first, first})
 	var minKey []byte
-	err := reader.readContent(func(key, value []byte) error {
+	err := reader.readContent(base, func(key, value []byte) error {
 		if bytes.Compare(key, minKey) < 0 {
 			return fmt.Errorf("%w: its keys do not ascend", ErrInvalidSnapshot)
 		}

@@ -29,7 +29,7 @@ func TestOnlyErrorsOfTheLocalDiskAreStagingErrors(t *testing.T) {
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), m.checkpoint.encodeFields()...))
 	writer.writeFrame(writer.writeFrame(appendRow(appendRow(append(frame, frameOfRows), []byte("b"), nil), []byte("a"), nil)))
 	for name, invalid := range map[string][]byte{"truncated": stream[:len(stream)-1], "unordered": unordered.Bytes()} {
-		if _, err := m.ReceiveSnapshot(bytes.NewReader(invalid)); err == nil || errors.Is(err, ErrStaging) {
+		if _, err := m.ReceiveSnapshot(bytes.NewReader(invalid), nil); err == nil || errors.Is(err, ErrStaging) {
 			t.Errorf("the %s stream gives the error %v, expected one other than ErrStaging", name, err)
 		}
 	}
@@ -40,7 +40,7 @@ func TestOnlyErrorsOfTheLocalDiskAreStagingErrors(t *testing.T) {
 			}
 			return nil
 		})
-		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream)); !errors.Is(err, ErrStaging) || !errors.Is(err, syscall.ENOSPC) {
+		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream), nil); !errors.Is(err, ErrStaging) || !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("a full disk at the file %s gives the error %v, expected ErrStaging and ENOSPC", fileName, err)
 		}
 	}
@@ -54,7 +54,7 @@ func TestReceivedPositionFollowsTheStream(t *testing.T) {
 	source.changeRows(1, 1)
 	var stream bytes.Buffer
 	testutil.RequireNoError(t, writeSnapshot(snapshot, &stream))
-	staged, err := target.ReceiveSnapshot(&stream)
+	staged, err := target.ReceiveSnapshot(&stream, nil)
 	testutil.RequireNoError(t, err)
 	if first, last := target.GetReceivedPositions(); first != getPosition(1) || last != getPosition(2) {
 		t.Errorf("the positions are %v and %v, expected %v and %v", first, last, getPosition(1), getPosition(2))

@@ -31,7 +31,7 @@ func computeDigest(snapshot *Snapshot) uint64 {
 }
 
 func writeSnapshot(snapshot *Snapshot, output io.Writer) error {
-	return snapshot.WriteThrottled(output, func(int) {})
+	return snapshot.WriteThrottled(output, nil, func(int) {})
 }
 
 // driver executes commands at positions that are 1 ms apart.
@@ -237,18 +237,18 @@ func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
 	m, _ := openMachine(t, disk, largeLimits)
 	defer func() { testutil.RequireNoError(t, m.Close()) }()
 	for index := range stream {
-		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream[:index])); !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream[:index]), nil); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("stream truncated to %d bytes: error is %v", index, err)
 		}
 		corrupted := bytes.Clone(stream)
 		corrupted[index] ^= 4
-		_, err := m.ReceiveSnapshot(bytes.NewReader(corrupted))
+		_, err := m.ReceiveSnapshot(bytes.NewReader(corrupted), nil)
 		if err == nil || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrVersion) != (index == len(streamMagic)) {
 			t.Fatalf("bit flip at byte %d: error is %v", index, err)
 		}
 	}
 	input := bytes.NewReader(append(stream, "trailer"...))
-	staged, err := m.ReceiveSnapshot(input)
+	staged, err := m.ReceiveSnapshot(input, nil)
 	testutil.RequireNoError(t, err)
 	m.Checkpoint(getPosition(3), nil)
 	if _, err := m.Install(staged); !errors.Is(err, ErrPositionPassed) || input.Len() != len("trailer") {
@@ -304,7 +304,7 @@ func FuzzReadSnapshot(f *testing.F) {
 		reader := frameReader{input: bytes.NewReader(input)}
 		_, err := reader.readHeader(Options{})
 		if err == nil {
-			err = reader.readContent(func(_, _ []byte) error { return nil }, func(changeBatch) error { return nil })
+			err = reader.readContent(nil, func(_, _ []byte) error { return nil }, func(changeBatch) error { return nil })
 		}
 		if err == nil && !bytes.HasPrefix(input, stream) {
 			t.Fatalf("a modified stream was accepted: %q", input)

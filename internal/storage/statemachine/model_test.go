@@ -265,7 +265,7 @@ func (r *replica) installSnapshot(t *rapid.T) {
 	defer previous.Close()
 	index := min(r.checkpointIndex+rapid.IntRange(0, 8).Draw(t, "distance"), len(r.history))
 	stream, _ := r.history.exportState(t, index)
-	staged, err := r.machine.ReceiveSnapshot(bytes.NewReader(stream))
+	staged, err := r.machine.ReceiveSnapshot(bytes.NewReader(stream), nil)
 	testutil.RequireNoError(t, err)
 	_, err = r.machine.Install(staged)
 	testutil.RequireNoError(t, err)
@@ -392,7 +392,7 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 		if index == 37 {
 			index = 50
 			stream, _ := h.exportState(t, index)
-			staged, err := m.ReceiveSnapshot(bytes.NewReader(stream))
+			staged, err := m.ReceiveSnapshot(bytes.NewReader(stream), nil)
 			testutil.RequireNoError(t, err)
 			_, err = m.Install(staged)
 			testutil.RequireNoError(t, err)

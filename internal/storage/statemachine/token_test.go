@@ -175,7 +175,7 @@ func (d *tokenDriver) transferState(applyChanges func()) {
 	snapshot.Close()
 	disk := disktest.New(1)
 	m, _ := openMachine(d.t, disk, d.limits)
-	staged, err := m.ReceiveSnapshot(&stream)
+	staged, err := m.ReceiveSnapshot(&stream, nil)
 	testutil.RequireNoError(d.t, err)
 	_, err = m.Install(staged)
 	testutil.RequireNoError(d.t, err)
@@ -378,7 +378,7 @@ func TestTokenIndexOfAReceivedSnapshotCountsTowardTheCache(t *testing.T) {
 	var stream bytes.Buffer
 	testutil.RequireNoError(t, writeSnapshot(snapshot, &stream))
 	initialBytes := receiver.GetStoreStatistics().MemoryBytes
-	staged, err := receiver.ReceiveSnapshot(&stream)
+	staged, err := receiver.ReceiveSnapshot(&stream, nil)
 	testutil.RequireNoError(t, err)
 	stagedBytes := receiver.GetStoreStatistics().MemoryBytes
 	staged.Discard()

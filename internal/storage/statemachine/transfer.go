@@ -26,10 +26,12 @@ const (
 
 // The first byte of a frame of content is its kind.
 const (
-	// frameOfRows continues the rows at the stream's header, in key order.
+	// frameOfRows continues the rows at the stream's header, in key order. Each entry is a keptRows, and a row if that is zero.
 	frameOfRows = 1 + iota
 	// frameOfChanges is a changeBatch. The batches apply in order, after all the rows.
 	frameOfChanges
+	// frameOfHashRequest asks for a hashFrame.
+	frameOfHashRequest
 )
 
 // ErrInvalidSnapshot reports a corrupted snapshot stream. It says nothing about the local disk.
@@ -91,28 +93,44 @@ func (w *frameWriter) writeBatches(batches []changeBatch) {
 	}
 }
 
-// WriteThrottled writes the snapshot in the format that ReceiveSnapshot reads, and calls throttle with the size
-// of each frame of rows. Changes are not throttled, because the transfer must keep up with them.
-func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) error {
+// WriteThrottled writes the snapshot in the format that ReceiveSnapshot reads, and calls throttle with the cost
+// of each frame of rows. Changes are not throttled, because the transfer must keep up with them. hashInput is nil, or has
+// the output of the receiver's TransferBase. After an error the caller must close it.
+func (s *Snapshot) WriteThrottled(output io.Writer, hashInput io.Reader, throttle func(byteCount int)) error {
 	writer := frameWriter{output: output}
 	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(clusterversion.GetActive())))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
-	s.Scan(nil, nil, func(key, value []byte) bool {
-		if len(frame) == frameHeaderSize {
-			frame = append(frame, frameOfRows)
+	base, keptBytes, encoded := newBaseMatcher(hashInput), 0, []byte(nil)
+	frame = append(frame, frameOfRows)
+	writeRows := func() {
+		if frame, keptBytes = base.appendReference(frame), 0; len(frame) > frameHeaderSize+1 {
+			frame = append(writer.writeFrame(frame), frameOfRows)
 		}
-		if frame = appendRow(frame, key, value); len(frame) >= targetFrameSize {
-			throttle(len(frame))
-			frame = writer.writeFrame(frame)
+	}
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		for base.needsFrame(key) {
+			if base.requestFrames(&writer); writer.err != nil {
+				return false
+			}
+			writer.err = base.takeFrame()
+		}
+		var isKept bool
+		encoded = appendRow(encoded[:0], key, value)
+		if frame, isKept = base.appendEntry(frame, encoded); isKept {
+			keptBytes += len(encoded)
+		}
+		if cost := len(frame) + keptBytes/keptBytesPerThrottledByte; cost >= targetFrameSize {
+			throttle(cost)
+			writeRows()
 			writer.writeChanges(s.changes)
 		}
 		return writer.err == nil
 	})
-	if len(frame) > frameHeaderSize {
-		frame = writer.writeFrame(frame)
+	for writeRows(); base.requestedCount > 0 && writer.err == nil; { // Unread input would make the closing reset the connection.
+		writer.err = base.takeFrame()
 	}
 	writer.writeChanges(s.changes)
-	writer.writeFrame(frame)
+	writer.writeFrame(frame[:frameHeaderSize])
 	return writer.err
 }
 
@@ -170,7 +188,7 @@ func (r *frameReader) readHeader(options Options) (header, error) {
 }
 
 // readContent reads the frames after the header. The arguments of the visitors are valid only during their calls.
-func (r *frameReader) readContent(visitRow func(key, value []byte) error, visitChanges func(changeBatch) error) error {
+func (r *frameReader) readContent(base *TransferBase, visitRow func(key, value []byte) error, visitChanges func(changeBatch) error) error {
 	for {
 		payload, err := r.readFrame()
 		if err != nil || len(payload) == 0 {
@@ -178,7 +196,9 @@ func (r *frameReader) readContent(visitRow func(key, value []byte) error, visitC
 		}
 		switch decoder := codec.NewDecoder(payload[1:]); payload[0] {
 		case frameOfRows:
-			err = decodeRows(decoder, visitRow)
+			err = decodeRows(decoder, base, visitRow)
+		case frameOfHashRequest:
+			err = base.sendHashes()
 		case frameOfChanges:
 			var b changeBatch
 			b.serializeFields(decoder)
@@ -201,17 +221,26 @@ func finishFrame(decoder *codec.Coder) error {
 	return nil
 }
 
-func decodeRows(decoder *codec.Coder, visit func(key, value []byte) error) error {
+func decodeRows(decoder *codec.Coder, base *TransferBase, visit func(key, value []byte) error) error {
 	for len(decoder.GetBytes()) > 0 {
 		var key, value []byte
-		codec.Bytes(decoder, &key)
-		codec.Bytes(decoder, &value)
+		var kept keptRows
+		if kept.serializeFields(decoder); kept.keptCount == 0 {
+			codec.Bytes(decoder, &key)
+			codec.Bytes(decoder, &value)
+		}
 		if len(decoder.GetBytes()) == 0 {
 			if err := finishFrame(decoder); err != nil {
 				return err
 			}
 		}
-		if err := visit(key, value); err != nil {
+		var err error
+		if kept.keptCount == 0 {
+			err = visit(key, value)
+		} else {
+			err = base.visitKeptRows(kept, visit)
+		}
+		if err != nil {
 			return err
 		}
 	}

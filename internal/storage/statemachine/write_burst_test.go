@@ -31,11 +31,11 @@ func TestTransferSurvivesWriteBurst(t *testing.T) {
 	source.changeRows(4000, 1500)
 	writeBurst := sync.OnceFunc(source.writeBurst)
 	var stream bytes.Buffer
-	testutil.RequireNoError(t, source.takeSnapshotWithChanges(t).WriteThrottled(&stream, func(int) { writeBurst() }))
+	testutil.RequireNoError(t, source.takeSnapshotWithChanges(t).WriteThrottled(&stream, nil, func(int) { writeBurst() }))
 	if paths := source.listSpillFiles(t); len(paths) > 0 {
 		t.Errorf("the files %q remain after they were sent", paths)
 	}
-	staged, err := target.ReceiveSnapshot(&stream)
+	staged, err := target.ReceiveSnapshot(&stream, nil)
 	testutil.RequireNoError(t, err)
 	_, err = target.Install(staged)
 	testutil.RequireNoError(t, err)
@@ -47,7 +47,7 @@ func TestTransferSurvivesWriteBurst(t *testing.T) {
 func TestSentBurstsDoNotCountTowardTheSpillLimit(t *testing.T) {
 	source, remainingCount := newChangingSource(t, largeLimits), 3
 	source.changeRows(4000, 1500)
-	testutil.RequireNoError(t, source.takeSnapshotWithChanges(t).WriteThrottled(io.Discard, func(int) {
+	testutil.RequireNoError(t, source.takeSnapshotWithChanges(t).WriteThrottled(io.Discard, nil, func(int) {
 		if remainingCount--; remainingCount >= 0 {
 			source.writeBurst()
 		}
