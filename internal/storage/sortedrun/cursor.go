@@ -2,11 +2,9 @@ package sortedrun
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
-	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // maxReadSize bounds the consecutive blocks of one read. A cursor starts with one block, and doubles its reads.
@@ -32,11 +30,15 @@ func (c *cursor) isValid() bool { return len(c.runs) > 0 }
 
 // seekInBlock moves to the first row at or above key in the block of runs[0] that can have key, and reports whether there is one.
 func (c *cursor) seekInBlock(runs []*run, key []byte) (isFound bool, err error) {
-	c.runs, c.nextBlockIndex, c.readAhead, c.readSize = runs, runs[0].findBlock(key), nil, 0
-	if err := c.loadBlock(); err != nil {
-		return false, err
+	if blockIndex := runs[0].findBlock(key); !c.isValid() || c.runs[0] != runs[0] || c.nextBlockIndex != blockIndex+1 {
+		c.runs, c.nextBlockIndex, c.readAhead, c.readSize = runs, blockIndex, nil, 0
+		if err := c.loadBlock(); err != nil {
+			return false, err
+		}
+		cacheline.PrefetchSlice(c.block)
+	} else if bytes.Compare(c.getKey(), key) >= 0 {
+		c.valueEnd = 0
 	}
-	cacheline.PrefetchSlice(c.block)
 	for c.hasNext() {
 		if err := c.advance(); err != nil || bytes.Compare(c.getKey(), key) >= 0 {
 			return err == nil, err
@@ -103,35 +105,4 @@ func (c *cursor) releaseBuffers() {
 		readBufferPool.Put(c.buffers)
 		c.buffers = nil
 	}
-}
-
-// VisitRow passes the newest version of key in layers to visit, which must not retain it. It reports whether there is one.
-func VisitRow(layers []*Layer, key []byte, visit func(Row)) (isFound bool, err error) {
-	var c cursor
-	defer c.releaseBuffers()
-	hash, memoryHash := hashKey(key), keyHash(rowkey.HashKey(key))
-	bits, memoryBits := hash.getBits(), memoryHash.getBits()
-	for _, l := range slices.Backward(layers) {
-		if l.filter.excludesHash(memoryHash, memoryBits) || bytes.Compare(key, l.from) < 0 {
-			continue
-		}
-		runs := l.skipRunsBelow(key)
-		if len(runs) == 0 || runs[0].filter.excludesHash(hash, bits) {
-			continue
-		}
-		if isFound, err = c.seekInBlock(runs, key); err != nil {
-			return false, err
-		}
-		if isFound && bytes.Equal(c.getKey(), key) {
-			var row Row
-			if c.loadRow(&row); row.isExternal {
-				if err := runs[0].file.loadValue(&row, &c.buffers[1]); err != nil {
-					return false, err
-				}
-			}
-			visit(row)
-			return true, nil
-		}
-	}
-	return false, nil
 }

@@ -124,10 +124,7 @@ func (w *FileWriter) finishFile() error {
 		r.fences[len(r.fences)-1].extent = w.finishBlock()
 	}
 	if r.fences, r.fenceKeys = slices.Clone(r.fences), slices.Clone(r.fenceKeys); w.hasFilter {
-		r.filter = newKeyFilter(len(w.hashes))
-		for _, hash := range w.hashes {
-			r.filter.addHash(hash)
-		}
+		r.filter = buildKeyFilter(w.hashes)
 	}
 	encoder := codec.NewEncoder(w.buffer)
 	r.serializeFields(encoder)

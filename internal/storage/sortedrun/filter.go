@@ -10,6 +10,14 @@ type keyFilter []uint64
 
 func newKeyFilter(keyCount int) keyFilter { return make(keyFilter, 1+keyCount*filterBitsPerKey/64) }
 
+func buildKeyFilter(hashes []keyHash) keyFilter {
+	f := newKeyFilter(len(hashes))
+	for _, hash := range hashes {
+		f.addHash(hash)
+	}
+	return f
+}
+
 func (f keyFilter) getSize() int { return 8 * len(f) }
 
 // keyHash is from hashKey for a file, and from rowkey.HashKey in memory.

@@ -13,7 +13,9 @@ import (
 type Layer struct {
 	// filter is empty in a layer in files, whose runs have their own.
 	filter keyFilter
-	runs   []*run
+	// groupFilter, unless it is empty, has the keys of the last layersPerGroup layers up to this one.
+	groupFilter keyFilter
+	runs        []*run
 	// from hides the lower keys of the first run.
 	from           []byte
 	referenceCount atomic.Int32
@@ -45,6 +47,8 @@ func (l *Layer) ReleaseReference() {
 
 // IsEmpty reports whether the layer has no row.
 func (l *Layer) IsEmpty() bool { return len(l.runs) == 0 }
+
+func (l *Layer) isInMemory() bool { return len(l.filter) > 0 }
 
 // clampKey returns the higher of key and l.from.
 func (l *Layer) clampKey(key []byte) []byte {

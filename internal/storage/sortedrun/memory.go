@@ -10,6 +10,8 @@ const (
 	chunkSize = 64 << 10
 	// memoryBlockSize is small, because a scan seeks in every batch since the last flush.
 	memoryBlockSize = 1 << 10
+	// layersPerGroup consecutive layers share a second filter, so that a point read probes few.
+	layersPerGroup = 16
 )
 
 // ChunkPool reuses the memory of released layers. The zero value is empty.
@@ -46,8 +48,16 @@ func (p *ChunkPool) returnChunks(chunks [][]byte) {
 	}
 }
 
+// MemoryStack builds the consecutive layers in memory of one stack. Only its ChunkPool is safe for concurrent use.
+type MemoryStack struct {
+	ChunkPool
+	groupHashes []keyHash
+	layerCount  int
+}
+
 // MemoryWriter builds a layer in memory.
 type MemoryWriter struct {
+	stack          *MemoryStack
 	run            *run
 	filter         keyFilter
 	chunk          []byte
@@ -57,9 +67,9 @@ type MemoryWriter struct {
 }
 
 // NewWriter returns a writer of rowCount rows, for which the results of ComputeMaxSize sum to maxBytes.
-func (p *ChunkPool) NewWriter(rowCount, maxBytes int) MemoryWriter {
+func (s *MemoryStack) NewWriter(rowCount, maxBytes int) MemoryWriter {
 	index := runIndex{fences: make([]fence, 0, 1+maxBytes/memoryBlockSize)}
-	return MemoryWriter{run: &run{runIndex: index, pool: p}, filter: newKeyFilter(rowCount), remainingBytes: maxBytes}
+	return MemoryWriter{stack: s, run: &run{runIndex: index, pool: &s.ChunkPool}, filter: newKeyFilter(rowCount), remainingBytes: maxBytes}
 }
 
 // AddRow copies row, whose key has the rowkey.HashKey hash. Keys must be strictly ascending.
@@ -75,6 +85,7 @@ func (w *MemoryWriter) AddRow(row *Row, hash uint64) {
 	}
 	w.lastKeyStart = w.lastKeyEnd - len(row.Key)
 	w.filter.addHash(keyHash(hash))
+	w.stack.groupHashes = append(w.stack.groupHashes, keyHash(hash))
 }
 
 func (w *MemoryWriter) startBlock(firstKey []byte, maxRowSize int) {
@@ -99,17 +110,21 @@ func (w *MemoryWriter) finishBlock() {
 
 // FinishLayer returns the rows, and the size of their memory.
 func (w *MemoryWriter) FinishLayer() (layer *Layer, byteCount int) {
-	if len(w.run.fences) == 0 {
-		return NewEmptyLayer(), 0
+	var runs []*run
+	if w.finishBlock(); len(w.run.fences) > 0 {
+		runs, w.run.lastKey = []*run{w.run}, bytes.Clone(w.chunk[w.lastKeyStart:w.lastKeyEnd])
 	}
-	w.finishBlock()
-	w.run.lastKey = bytes.Clone(w.chunk[w.lastKeyStart:w.lastKeyEnd])
 	for _, chunk := range w.run.chunks {
 		byteCount += cap(chunk)
 	}
-	layer = newLayer([]*run{w.run}, nil)
-	layer.filter = w.filter
-	return layer, byteCount + w.run.countIndexBytes() + w.filter.getSize()
+	layer, s := newLayer(runs, nil), w.stack
+	if layer.filter, s.layerCount = w.filter, s.layerCount+1; s.layerCount%layersPerGroup == 0 {
+		if layer.groupFilter = buildKeyFilter(s.groupHashes); 4*len(s.groupHashes) < cap(s.groupHashes) {
+			s.groupHashes = nil
+		}
+		s.groupHashes = s.groupHashes[:0]
+	}
+	return layer, byteCount + w.run.countIndexBytes() + layer.filter.getSize() + layer.groupFilter.getSize()
 }
 
 func (r *run) getMemoryBlock(e extent) []byte {

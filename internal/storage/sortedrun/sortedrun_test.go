@@ -35,7 +35,7 @@ func drawKey(random *rand.Rand) (key string) {
 
 func drawRows(random *rand.Rand) (rows []Row) {
 	keys := map[string]bool{}
-	for range random.IntN(400) {
+	for range random.IntN(1 + random.IntN(400)) {
 		keys[drawKey(random)] = true
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
@@ -51,12 +51,12 @@ func drawRows(random *rand.Rand) (rows []Row) {
 	return rows
 }
 
-func buildMemoryLayer(pool *ChunkPool, rows []Row) *Layer {
+func buildMemoryLayer(stack *MemoryStack, rows []Row) *Layer {
 	maxBytes := 0
 	for _, row := range rows {
 		maxBytes += ComputeMaxSize(len(row.Key), len(row.Value))
 	}
-	writer := pool.NewWriter(len(rows), maxBytes)
+	writer := stack.NewWriter(len(rows), maxBytes)
 	for index := range rows {
 		writer.AddRow(&rows[index], rowkey.HashKey(rows[index].Key))
 	}
@@ -89,14 +89,15 @@ func isEqualRow(a, b Row) bool {
 }
 
 func TestLayersMatchMap(t *testing.T) {
-	var pool ChunkPool
+	var stack MemoryStack
 	for seed := range uint64(30) {
 		random, directory, model := rand.New(rand.NewPCG(seed, 1)), newTestDirectory(int64(seed)), map[string]Row{}
-		layers := make([]*Layer, random.IntN(12))
+		layers := make([]*Layer, random.IntN(3*layersPerGroup))
+		fileLayerCount := random.IntN(len(layers) + 1)
 		for index := range layers {
 			rows, from := drawRows(random), ""
-			if random.IntN(2) == 0 {
-				layers[index] = buildMemoryLayer(&pool, rows)
+			if index >= fileLayerCount {
+				layers[index] = buildMemoryLayer(&stack, rows)
 			} else {
 				from = drawKey(random)
 				layers[index] = buildFileLayer(t, directory, rows, 1+random.IntN(200), []byte(from))
@@ -111,16 +112,16 @@ func TestLayersMatchMap(t *testing.T) {
 			}
 		}
 		requireScan(t, layers, model, "", nil)
+		reader := Reader{Layers: layers}
 		for range 100 {
-			key, actual := drawKey(random), Row{}
+			key := drawKey(random)
 			requireScan(t, layers, model, key, []byte(key+drawKey(random)))
-			isFound, err := VisitRow(layers, []byte(key), func(row Row) {
-				actual = Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), IsDeleted: row.IsDeleted}
-			})
+			actual, isFound, err := reader.FindRow([]byte(key))
 			if expected, exists := model[key]; err != nil || isFound != exists || !isEqualRow(actual, expected) {
 				t.Fatalf("seed %d: %q is %.10q (found: %t, error: %v), expected %.10q", seed, key, actual.Value, isFound, err, expected.Value)
 			}
 		}
+		reader.Close()
 		for _, layer := range layers {
 			layer.ReleaseReference()
 		}
@@ -150,9 +151,10 @@ func readAllRows(directory *Directory, descriptor LayerDescriptor) error {
 	if err != nil {
 		return err
 	}
-	merger := NewMerger([]*Layer{layer}, nil, nil)
+	merger, reader := NewMerger([]*Layer{layer}, nil, nil), Reader{Layers: []*Layer{layer}}
+	defer reader.Close()
 	for err == nil && merger.Advance() {
-		_, err = VisitRow([]*Layer{layer}, merger.Row.Key, func(Row) {})
+		_, _, err = reader.FindRow(merger.Row.Key)
 	}
 	return errors.Join(err, merger.Close())
 }

@@ -34,16 +34,15 @@ func (s *fileStore) servesLatestRow(key []byte) bool {
 }
 
 // matchesLatestRow compares the row table with the current generation. A false result is certain only under writeMutex.
-func (s *fileStore) matchesLatestRow(key []byte) (isMatch bool) {
+func (s *fileStore) matchesLatestRow(key []byte) bool {
 	snapshot := s.acquireSnapshot()
 	if snapshot.generation == nil {
 		return true
 	}
-	defer snapshot.Close()
-	if snapshot.visitValue(key, func(value []byte) { isMatch = s.table.MatchesRow(key, value, true) }) {
-		return isMatch
-	}
-	return s.table.MatchesRow(key, nil, false)
+	reader := snapshot.newRowReader()
+	defer reader.Close()
+	value, exists := reader.findValue(key)
+	return s.table.MatchesRow(key, value, exists)
 }
 
 // IsServedAsStored implements Snapshot. A token has no copy in the row table.

@@ -13,7 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
-	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
@@ -28,7 +27,6 @@ type fileStore struct {
 	options    Options
 	failure    failure
 	background sync.WaitGroup // flushes, and deletions of replaced generations
-	chunks     sortedrun.ChunkPool
 	residentRows
 
 	// stateMutex is held to write the state file or to change the layers in files. It is locked before mutex.

@@ -94,7 +94,7 @@ func (s *fileStore) Flush() bool {
 		return false
 	}
 	defer g.releaseReference()
-	s.chunks.Clear() // No batch has needed them since the last flush.
+	g.memory.Clear() // No batch has needed these chunks since the last flush.
 	s.stopOnError(g.flushBatches())
 	s.chargeFileIndexes(g)
 	return true

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -124,7 +123,7 @@ func TestReadsSkipOlderVersionsOfLongValue(t *testing.T) {
 	disk := disktest.New(1)
 	s, readCount := openEvictedStore(t, disk), countReads(disk)
 	for layerCount := range int64(mergeFanIn - 1) {
-		expected := bytes.Repeat([]byte{byte(layerCount)}, rowformat.MaxValueBytes)
+		expected := bytes.Repeat([]byte{byte(layerCount)}, minUnflushedBytes/4)
 		requireValue := func(expectedReadCount int64) {
 			t.Helper()
 			if actual, _ := s.Get("key"); !bytes.Equal(actual, expected) || readCount.Swap(0) != expectedReadCount {

@@ -22,6 +22,7 @@ type generation struct {
 	store          *fileStore
 	number         generationNumber
 	files          sortedrun.Directory
+	memory         sortedrun.MemoryStack
 	referenceCount atomic.Int64
 	isObsolete     atomic.Bool // its directory is deleted when it closes
 	isClosed       atomic.Bool

@@ -82,14 +82,14 @@ func (r *residentRows) countIndexBytes() int64 {
 
 // updateTableLocked applies the writes outside the index to the table, and sets the ReplacedSize of all. It needs writeMutex.
 func (s *fileStore) updateTableLocked(writes []Write) {
-	snapshot, lengths := s.acquireSnapshot(), &s.options.Cache.lengths
-	defer snapshot.Close()
+	reader, lengths := s.acquireSnapshot().newRowReader(), &s.options.Cache.lengths
+	defer reader.Close()
 	for start, end := 0, 0; start < len(writes); start = end + 1 {
 		for end = start; end < len(writes) && !isIndexKey(s, writes[end].Key); {
 			end++
 		}
 		if end > start {
-			s.table.Apply(writes[start:end], snapshot.measureRow)
+			s.table.Apply(writes[start:end], reader.measureRow)
 		}
 		if end < len(writes) {
 			writes[end].ReplacedSize = codec.SelectFlag(!writes[end].IsInsertion, rowtable.UnknownSize)
@@ -132,8 +132,10 @@ func (s *fileStore) applyFillLocked(fill tableFill) {
 	if laterCount > len(layers) {
 		return
 	}
+	reader := sortedrun.Reader{Layers: layers[len(layers)-laterCount:]}
+	defer reader.Close()
 	s.table.CacheRows(slices.DeleteFunc(fill.rows, func(row Write) bool {
-		isStale, _ := sortedrun.VisitRow(layers[len(layers)-laterCount:], row.GetKey(), func(sortedrun.Row) {}) // reads no file
+		_, isStale, _ := reader.FindRow(row.GetKey()) // reads no file
 		return isStale
 	}))
 }

@@ -43,7 +43,7 @@ func (g *generation) appendBatch(writes []Write, header []byte) {
 	for index := range writes {
 		maxBytes += sortedrun.ComputeMaxSize(len(writes[index].Key), len(writes[index].Value))
 	}
-	writer, row := g.store.chunks.NewWriter(len(writes), maxBytes), sortedrun.Row{}
+	writer, row := g.memory.NewWriter(len(writes), maxBytes), sortedrun.Row{}
 	for index := range writes {
 		convertWrite(&writes[index], &row)
 		writer.AddRow(&row, writes[index].GetHash())

@@ -143,7 +143,8 @@ func (s *writeSorter) distributeEntries(group []sortEntry) (shift int) {
 	}
 	bucketBits := min(bits.Len(uint(len(group))), maxBucketBits)
 	shift = max(bits.Len64(differingBits)-bucketBits, 0)
-	ends, scratch, mask := s.bucketEnds[:1<<bucketBits], append(s.scratch, group...), uint64(1)<<bucketBits-1
+	ends, scratch, mask := s.bucketEnds[:1<<bucketBits], s.scratch[:len(group)], uint64(1)<<bucketBits-1
+	copy(scratch, group)
 	clear(ends)
 	for _, entry := range group {
 		ends[entry.digit>>(shift&63)&mask]++

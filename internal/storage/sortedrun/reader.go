@@ -1,0 +1,60 @@
+package sortedrun
+
+import (
+	"bytes"
+
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
+)
+
+// Reader reads single rows of a stack of layers. It keeps the last block of each layer in files, which makes
+// neighboring keys cheap, most of all in ascending order. It must end with Close.
+type Reader struct {
+	// Layers, oldest first, has those in files before those in memory.
+	Layers      []*Layer
+	fileCursors []cursor // parallel to the first layers
+}
+
+// Close frees the blocks.
+func (r *Reader) Close() {
+	for index := range r.fileCursors {
+		r.fileCursors[index].releaseBuffers()
+	}
+}
+
+// FindRow returns the newest version of key, which is valid until the next call. No call may follow an error.
+func (r *Reader) FindRow(key []byte) (row Row, isFound bool, err error) {
+	hash, memoryHash := hashKey(key), keyHash(rowkey.HashKey(key))
+	bits, memoryBits := hash.getBits(), memoryHash.getBits()
+	for index := len(r.Layers) - 1; index >= 0; index-- {
+		l := r.Layers[index]
+		if first := index + 1 - layersPerGroup; l.groupFilter.excludesHash(memoryHash, memoryBits) && first >= 0 && r.Layers[first].isInMemory() {
+			index = first
+			continue
+		}
+		if l.filter.excludesHash(memoryHash, memoryBits) || bytes.Compare(key, l.from) < 0 {
+			continue
+		}
+		if runs := l.skipRunsBelow(key); len(runs) > 0 && !runs[0].filter.excludesHash(hash, bits) {
+			if isFound, err = r.searchLayer(index, runs, key, &row); isFound || err != nil {
+				break
+			}
+		}
+	}
+	return row, isFound, err
+}
+
+// searchLayer sets row if the first of runs, which are those of Layers[index], has key.
+func (r *Reader) searchLayer(index int, runs []*run, key []byte, row *Row) (isFound bool, err error) {
+	c := new(cursor)
+	if runs[0].file != nil {
+		r.fileCursors = append(r.fileCursors, make([]cursor, max(index+1-len(r.fileCursors), 0))...)
+		c = &r.fileCursors[index]
+	}
+	if isFound, err = c.seekInBlock(runs, key); !isFound || !bytes.Equal(c.getKey(), key) {
+		return false, err
+	}
+	if c.loadRow(row); row.isExternal {
+		err = runs[0].file.loadValue(row, &c.buffers[1])
+	}
+	return true, err
+}
