@@ -18,7 +18,9 @@ const (
 	minLayerBytes = 256 << 10
 	// minReclaimedBytes is the size of the smallest store that is merged for its garbage.
 	minReclaimedBytes = 128 << 20
-	// maxGarbageDebt bounds the initial rate of such a merge, for which no write waits.
+	// deferredGarbageBytes allows for the short-lived rows of the newest layers, which smaller merges drop.
+	deferredGarbageBytes = 256 << 20
+	// maxGarbageDebt bounds the initial rate of a merge for garbage, for which no write waits.
 	maxGarbageDebt = 2
 	// A merge gains debtPerFlushedInput while as many bytes are flushed as it has as input.
 	debtPerFlushedInput = 2
@@ -49,7 +51,7 @@ func (m *mergeSet) replaceReservation(previous, next []*sortedrun.Layer) {
 }
 
 // selectMerge returns the index from which consecutive layers of these sizes are due to be merged, or else len(sizes).
-// All are due if they include the oldest, and half of their bytes are garbage.
+// All are due if they include the oldest, and a third to a half of their bytes are garbage.
 func selectMerge(sizes []sortedrun.Sizes, includesOldest bool) (startIndex int, debt compactionDebt) {
 	var fileBytes, garbageBytes, countedBytes, largestBytes int64
 	startIndex = len(sizes)
@@ -60,8 +62,8 @@ func selectMerge(sizes []sortedrun.Sizes, includesOldest bool) (startIndex int, 
 			startIndex = index
 		}
 	}
-	if includesOldest && fileBytes >= minReclaimedBytes && 2*garbageBytes >= fileBytes {
-		return 0, min(compactionDebt(2*garbageBytes)/compactionDebt(fileBytes), maxGarbageDebt)
+	if dueBytes := min(fileBytes/2, fileBytes/3+deferredGarbageBytes); includesOldest && fileBytes >= minReclaimedBytes && garbageBytes >= dueBytes {
+		return 0, min(compactionDebt(garbageBytes)/compactionDebt(dueBytes), maxGarbageDebt)
 	}
 	return startIndex, 1
 }
