@@ -59,7 +59,7 @@ func TestReplyHasTheMeasuredCost(t *testing.T) {
 		expected uint16
 	}{
 		{replica.Result{}, 1},
-		{replica.Result{Usage: replica.Usage{Duration: 100 * costUnitDuration}}, 100},
+		{replica.Result{Usage: replica.Usage{Duration: 100 * creditUnitDuration}}, 100},
 		{replica.Result{Usage: replica.Usage{Duration: time.Minute}}, router.MaxCreditCost},
 		{replica.Result{Usage: replica.Usage{WrittenBytes: rowformat.MaxValueBytes}}, 1 + valueCost},
 		{replica.Result{Reply: make([]byte, rowformat.MaxValueBytes)}, 1 + valueCost},

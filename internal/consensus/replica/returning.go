@@ -56,11 +56,10 @@ func (r *Replica) isLatestVoter() bool {
 }
 
 // isDelayingInput reports whether the running source may look late only because this replica catches up on a busy
-// processor, or is still connecting. Relayed copies of the backlog would multiply its work.
+// processor. Relayed copies of the backlog would multiply its work.
 func (r *Replica) isDelayingInput(source knowledge.Site) bool {
 	own := &r.peers[r.site].header
-	hasOwnDelay := own.isBusy || own.isSaturated() || r.now.Monotonic-r.links.quorumLostAt < r.roundTimeout
-	if !hasOwnDelay || r.isLatestVoter() || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
+	if !own.isBusy && !own.isSaturated() || r.isLatestVoter() || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
 		return false
 	}
 	for site := range r.links.getConnectedPeers().All() {
