@@ -16,6 +16,7 @@ var mutations = slices.Concat(
 	streamMutations,
 	coordinatorMutations,
 	idleMutations,
+	exchangeMutations,
 	expiryMutations,
 	fingerprintMutations,
 	flushMutations,

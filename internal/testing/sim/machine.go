@@ -28,6 +28,8 @@ type machine struct {
 	checkpoint checkpoint
 	writeCount uint32
 	rowChanges []exchangeRowChange
+	// latePositions are those of the executed proposals whose suspended rows remain.
+	latePositions []order.Position
 	// These cover the writes that were executed since the start or the last snapshot.
 	highestPosition, lastGlobalPosition order.Position
 }
@@ -57,7 +59,9 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 		for _, key := range written {
 			m.lengths[key]++
 		}
-		m.writeCount++
+		if m.writeCount++; m.isLate(position) {
+			m.latePositions = append(m.latePositions, position)
+		}
 	}
 	if !needsReply {
 		return nil, nil

@@ -60,8 +60,8 @@ func (n *Node) sendExchange(partition slotmap.PartitionID, site knowledge.Site, 
 		link = c.GetLink(n.site, site)
 	}
 	receiver, message := c.partitions.Clusters[partition].nodes[site], slices.Clone(message)
-	for isSent := !link.IsCut && !c.drawBool(link.LossRate); isSent; isSent = c.drawBool(link.DuplicationRate) {
-		c.Schedule(link.Delay+c.drawDuration(link.Jitter), func() {
+	for isSent, jitter := !link.IsCut && !c.drawBool(link.LossRate), link.Jitter; isSent; isSent, jitter = c.drawBool(link.DuplicationRate), maxReorderDelay {
+		c.Schedule(link.Delay+c.drawDuration(jitter), func() {
 			receiver.deliverInput(func() {
 				c.failOnError(receiver.replica.ReceiveExchange(receiver.getClock(), c.partition, n.site, message))
 			})

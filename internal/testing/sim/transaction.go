@@ -90,6 +90,7 @@ type exchangeRowChange struct {
 func (m *machine) PutExchangeRow(position order.Position, key, value []byte) {
 	m.checkAccess()
 	m.rowChanges = append(m.rowChanges, exchangeRowChange{position, string(key), bytes.Clone(value)})
+	m.latePositions = slices.DeleteFunc(m.latePositions, func(late order.Position) bool { return late == position && value == nil })
 }
 
 // GetExchangeRow implements replica.PieceMachine.
@@ -114,6 +115,9 @@ func (m *machine) ScanExchangeRows(from, to []byte, visit func(key, value []byte
 
 // checkpointExchangeRows returns the rows at position, and removes their changes from the journal.
 func (m *machine) checkpointExchangeRows(position order.Position) map[string][]byte {
+	if len(m.latePositions) > 0 { // Rule X13.
+		m.node.cluster.failf("a checkpoint of site %d has the proposal at %s and its result", m.node.site, formatPosition(m.latePositions[0]))
+	}
 	if len(m.rowChanges) == 0 {
 		return m.checkpoint.exchangeRows
 	}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+func (*logMachine) GetExchangeRow([]byte) []byte { return nil }
+
+// FuzzExchange checks that no exchange message makes a replica panic, and no input the decoders of rows and collections.
+func FuzzExchange(f *testing.F) {
+	coded := format{siteCount: testSiteCount}
+	for kind := range itemKindCount {
+		item := exchangeItem{kind: kind, refusal: OutcomeNoQuorum, query: query{attempt: 1, consumer: participant{1, 1}}, answer: answer{input: []byte("input")}}
+		f.Add(appendEncoded(nil, &item, coded.serializeExchangeItem))
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		a, _, _ := startNodes(t, buildTestPlan(true))
+		a.transactions.exchange.send = func(slotmap.PartitionID, knowledge.Site, []byte) bool { return true }
+		_ = a.ReceiveExchange(a.now, 1, a.site, input)
+		a.StartExecution(a.now)
+		_ = decodeInto(input, &inputRow{}, serializeInputRow)
+		_ = decodeInto(input, &collection{}, serializeCollection)
+		_ = decodeInto(input, &suspendedProposal{}, coded.serializeSuspendedProposal)
+		(&proposal{payload: input}).decodeEnvelope()
+	})
+}
+
+func TestSuspendedProposalRetainsFewArrivals(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	suspended, keys := &suspendedProposal{id: proposalID{epoch: 1, sequence: 1}, proposal: proposal{timestamp: 1, keys: []order.KeyHash{1}}}, &a.scheduler.keys
+	a.addSuspendedProposal(suspended)
+	for index := range 3 * maxResolvedArrivals {
+		p := &proposal{timestamp: order.Timestamp(2 + index), stream: suspended.stream, keys: []order.KeyHash{2}}
+		keys.enqueue(p, 0)
+		a.compactArrivals()
+		keys.dequeue(p, func(*proposal) {})
+	}
+	requireCondition(t, len(keys.owners.arrivals) <= maxResolvedArrivals+3, "the resolved arrivals are freed")
+	requireCondition(t, keys.getQueue(1)[0].proposal == &suspended.proposal && len(keys.getQueue(2)) == 0, "only the suspended proposal is queued")
+}
