@@ -42,3 +42,34 @@ func TestSuspendedProposalRetainsFewArrivals(t *testing.T) {
 	requireCondition(t, len(keys.owners.arrivals) <= maxResolvedArrivals+3, "the resolved arrivals are freed")
 	requireCondition(t, keys.getQueue(1)[0].proposal == &suspended.proposal && len(keys.getQueue(2)) == 0, "only the suspended proposal is queued")
 }
+
+// rowMachine counts the deletions of exchange rows before its last checkpoint.
+type rowMachine struct {
+	*logMachine
+	deletionCount, checkpointedCount int
+}
+
+func (m *rowMachine) PutExchangeRow(order.Position, []byte, []byte) { m.deletionCount++ }
+
+func (m *rowMachine) Checkpoint(position order.Position, metadata []byte) {
+	m.checkpointedCount = m.deletionCount
+	m.logMachine.Checkpoint(position, metadata)
+}
+
+func TestRuleX13CheckpointAfterLateExecutionDeletesTheRow(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.submitRequest("w")
+	exchangeMessages(a, b, c)
+	machine := &rowMachine{logMachine: a.state}
+	a.executor.machine, a.positions.checkpointed = machine, a.positions.durable
+	a.takeBatches()
+	for index, payload := range []string{"x", "y"} {
+		late := proposal{timestamp: order.Timestamp(1 + index), keys: []order.KeyHash{1}, payload: []byte(payload)}
+		a.addSuspendedProposal(&suspendedProposal{id: proposalID{epoch: 1, sequence: sequence(1 + index)}, proposal: late})
+		a.StartExecution(a.getClock())
+	}
+	a.writeCheckpoint()
+	a.RunBatch()
+	a.NotifyExecuted(true)
+	requireCondition(t, a.state.value == "wx" && machine.checkpointedCount == 1, "the checkpoint has the first late result and the deletion of its row")
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -122,7 +121,9 @@ func runTransactionSeed(seed uint64, trace io.Writer) Report {
 	}
 	err, report := p.runPhases(scenarios), Report{Counts: Counts{}}
 	for _, s := range scenarios {
-		err = cmp.Or(err, s.recheckSnapshots())
+		if err == nil {
+			err = s.recheckSnapshots()
+		}
 		report.Counts.Add(s.GetCounts())
 		report.Digest += s.GetDigest()
 	}
