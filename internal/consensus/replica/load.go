@@ -51,6 +51,9 @@ func (r *Replica) ShareSlotRate(rate uint32, isBusy bool) (mean float64) {
 // GetLag returns how far execution was behind the clock at the last step. It is unknown while reads are left, which have no position.
 func (r *Replica) GetLag() (lag time.Duration, isKnown bool) {
 	executed := r.positions.stable.Timestamp
+	if r.transactions.hasLateInput { // That wait shows no load of this replica.
+		executed = r.transactions.decided.Timestamp
+	}
 	return r.now.Timestamp.Sub(executed), r.now.Timestamp != 0 && executed != 0 && executed != order.MaxTimestamp && !r.reads.isPaused && !r.reads.isLoading
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -125,7 +126,7 @@ func (r *Replica) suspendBlockedProposals() {
 	for len(r.transactions.pieces.pending) > 0 && r.transactions.suspension.byteCount < maxSuspendedBytes && r.positions.canExecute() {
 		p := r.findFirstUnstable()
 		if p == nil || p.state != stateCommitted || r.positions.frontier.IsBefore(p.getPosition()) || p.isInBatch || p == r.scheduler.findGlobalProposal() ||
-			p.leadsAllQueues() && !r.hasOverdueInput(p) {
+			p.leadsAllQueues() && !r.hasAwaitedInput(p, suspensionDelay) {
 			return
 		}
 		r.suspendProposal(p)
@@ -133,12 +134,13 @@ func (r *Replica) suspendBlockedProposals() {
 	}
 }
 
-func (r *Replica) hasOverdueInput(p *proposal) bool {
-	if !p.isPiece {
+// hasAwaitedInput reports whether p, which may be nil, is a piece that still lacks an input after duration.
+func (r *Replica) hasAwaitedInput(p *proposal, duration time.Duration) bool {
+	if p == nil || !p.isPiece {
 		return false
 	}
 	c := r.transactions.pieces.findPiece(p)
-	return c != nil && c.coveredAt != 0 && r.now.Monotonic-c.coveredAt > suspensionDelay && !c.isVoid && !c.isRunnable()
+	return c != nil && c.coveredAt != 0 && r.now.Monotonic-c.coveredAt > duration && !c.isVoid && !c.isRunnable()
 }
 
 // findFirstUnstable returns the pending or running proposal with the lowest position in the first unfinished epoch, or nil.

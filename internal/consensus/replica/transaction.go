@@ -49,7 +49,9 @@ type transactionState struct {
 	suspension   suspensionTable
 	partnerClock clockSample
 	tickAt       time.Duration
-	decided      order.Position // at the last tick
+	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
+	decided      order.Position
+	hasLateInput bool
 }
 
 // advanceTransactions ends each step.
@@ -66,6 +68,7 @@ func (r *Replica) advanceTransactions() {
 		r.repeatOffers()
 		r.queryMissingInputs()
 		r.compactArrivals()
+		t.hasLateInput = r.hasAwaitedInput(r.findFirstUnstable(), maxQueryInterval)
 		if decided := r.getDecidedPosition(); t.decided.IsBefore(decided) { // Rule X12.
 			t.decided = decided
 			r.progress.restartTimeout(now)

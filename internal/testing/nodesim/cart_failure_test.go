@@ -192,7 +192,7 @@ func TestSalvageDropsTheCartsThatWaitForALostPartition(t *testing.T) {
 }
 
 func TestCartsResumeAfterOnePartitionRestartsWithAnotherTime(t *testing.T) {
-	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
 		for _, machines := range p.Sites {
 			machines[1].PowerOff()
 			machines[1].SetClockSkew(time.Minute)

@@ -40,9 +40,9 @@ func (p partitionPair) runFor(duration time.Duration) {
 	testutil.RequireNoError(p.t, p.own.RunFor(duration))
 }
 
-// submitTransfer returns the piece in p.own of a transaction on key of both partitions.
-func (p partitionPair) submitTransfer(site knowledge.Site, key Key) *Operation {
-	command := Command{Session: 1, Keys: []Key{key}}
+// submitTransfer returns the piece in p.own of a transaction on key 0 of both partitions.
+func (p partitionPair) submitTransfer(site knowledge.Site) *Operation {
+	command := Command{Session: 1, Keys: []Key{0}}
 	return p.Submit(site, 1, map[slotmap.PartitionID]Command{0: command, 1: command})[0]
 }
 
@@ -69,7 +69,7 @@ func (p partitionPair) setPartnerCut(isCut bool) {
 // blockKeys leaves a transaction on key 0 undecided in p.partner, and a write on keys 0 and 1 behind it.
 func (p partitionPair) blockKeys() (piece, successor *Operation) {
 	p.setPartnerCut(true)
-	piece = p.submitTransfer(0, 0)
+	piece = p.submitTransfer(0)
 	p.runFor(200 * time.Millisecond)
 	return piece, p.own.GetNode(1).Submit(Command{Keys: []Key{0, 1}})
 }
@@ -139,7 +139,7 @@ func TestPeersSupplyTheInputsOfAFailedNode(t *testing.T) {
 	p.partner.GetNode(2).Crash(false)
 	p.runFor(2 * time.Second)
 	for range 10 {
-		p.submitTransfer(0, 0)
+		p.submitTransfer(0)
 		p.runFor(50 * time.Millisecond)
 		p.requireOutcome(p.own.GetNode(2).Submit(Command{Keys: []Key{0}}), replica.OutcomeExecuted, 400*time.Millisecond)
 	}
@@ -152,7 +152,7 @@ func TestPeersSupplyInputsOrSnapshotWhileNoPartnerRuns(t *testing.T) {
 			n := p.own.GetNode(2)
 			n.Crash(false)
 			p.runFor(time.Second)
-			p.requireOutcome(p.submitTransfer(0, 0), replica.OutcomeExecuted, time.Second)
+			p.requireOutcome(p.submitTransfer(0), replica.OutcomeExecuted, time.Second)
 			p.runFor(300 * time.Millisecond)
 			for _, failed := range p.partner.nodes {
 				failed.Crash(false)
@@ -169,7 +169,7 @@ func TestRuleX10InputsOutliveTheirConsumersLastCheckpoint(t *testing.T) {
 	for _, n := range p.own.nodes {
 		n.TransferLatency = time.Minute // No store flush ends.
 	}
-	p.requireOutcome(p.submitTransfer(0, 0), replica.OutcomeExecuted, time.Second)
+	p.requireOutcome(p.submitTransfer(0), replica.OutcomeExecuted, time.Second)
 	p.runFor(10 * time.Second)
 	restartAllNodes(p.partner)
 	for _, n := range p.own.nodes {
@@ -185,7 +185,7 @@ func TestRuleX12PositionFarAheadEndsThePartnersEpoch(t *testing.T) {
 		n.ClockSkew = time.Hour
 	}
 	p.runFor(3 * time.Second)
-	p.submitTransfer(0, 0)
+	p.submitTransfer(0)
 	p.waitForIssue()
 	p.runFor(100 * time.Millisecond)
 	p.requireOutcome(p.own.GetNode(1).Submit(Command{Keys: []Key{0}}), replica.OutcomeExecuted, 2*time.Second)
@@ -193,7 +193,7 @@ func TestRuleX12PositionFarAheadEndsThePartnersEpoch(t *testing.T) {
 
 func TestRuleX16PartnerIsNeededUntilAMajorityHasStoredThePiece(t *testing.T) {
 	p := startPartitionPair(t)
-	p.requireOutcome(p.submitTransfer(0, 0), replica.OutcomeExecuted, time.Second)
+	p.requireOutcome(p.submitTransfer(0), replica.OutcomeExecuted, time.Second)
 	testutil.RequireNoError(t, p.own.RunUntil("the partner is not needed", 3*time.Second, func() bool { return !p.own.GetNode(0).replica.NeedsPartner(1) }))
 	for _, n := range p.partner.nodes {
 		n.Crash(false)
@@ -208,7 +208,7 @@ func TestPipelineOfTransactionsTakesOneRoundTrip(t *testing.T) {
 	p.requireOutcome(single, replica.OutcomeExecuted, time.Second)
 	var pieces []*Operation
 	for range 100 {
-		pieces = append(pieces, p.submitTransfer(0, 0))
+		pieces = append(pieces, p.submitTransfer(0))
 	}
 	p.requireOutcome(pieces[len(pieces)-1], replica.OutcomeExecuted, single.Latency*3/2)
 	if index := slices.IndexFunc(pieces, func(piece *Operation) bool { return piece.Result.AttemptCount != 1 }); index >= 0 {
@@ -228,8 +228,8 @@ func TestRuleX1EpochChangesOrderNoTransactionsOppositely(t *testing.T) {
 		c.GetNode(2).RequestSwitch(c.GetNode(2).GetStatus().Configuration.Plan)
 	}
 	for range 20 {
-		p.submitTransfer(0, 0)
-		p.submitTransfer(1, 0)
+		p.submitTransfer(0)
+		p.submitTransfer(1)
 		p.runFor(25 * time.Millisecond)
 	}
 	testutil.RequireNoError(t, p.CheckConvergence())
