@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newAcceptTimeCommand(),
 		newSafeToStopCommand(),
 		newReconfigureCommand(),
+		newUpgradeCommand(),
 		newSlotsCommand(),
 		newLocalCommand(),
 		newFaultCommand(),

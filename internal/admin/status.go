@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
@@ -30,6 +31,8 @@ type Status struct {
 	Partitions []PartitionStatus `json:"partitions"`
 	// Version is that of Node's binary.
 	Version version.Build `json:"version"`
+	// ClusterVersion is zero until Node has a membership.
+	ClusterVersion formats.Cluster `json:"cluster_version"`
 	// Health is set only by Client.GetStatusWithHealth, since it waits for nodes that do not answer.
 	Health *health.Cluster `json:"health,omitempty"`
 }
@@ -100,7 +103,7 @@ func (s *Status) WriteTable(output io.Writer) error {
 	if !s.IsReady {
 		readiness = "not ready"
 	}
-	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n%s\n\n", s.Cluster, s.Node, readiness, s.Version)
+	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n%s; the cluster version is %d\n\n", s.Cluster, s.Node, readiness, s.Version, s.ClusterVersion)
 	if s.Health != nil {
 		text.WriteString(s.Health.FormatText() + "\n")
 	}

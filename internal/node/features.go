@@ -23,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/slothints"
 	"github.com/vurelia/onetrip/internal/cluster/slotowner"
+	"github.com/vurelia/onetrip/internal/cluster/upgrade"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
@@ -32,6 +33,7 @@ type features struct {
 	reporter     *report.Reporter
 	replicas     *replicaset.Set
 	agreement    *agreement.Service
+	upgrader     *upgrade.Service
 	bootstrapper *bootstrap.Service
 	slotOwners   *slotowner.Reader
 	slotHints    *slothints.Service
@@ -85,7 +87,8 @@ func (n *node) setUpMembership() {
 			return n.coordinator.RepeatDrain(ctx, ballot, next)
 		},
 	})
-	n.bootstrapper = bootstrap.New(bootstrap.Dependencies{Reporter: n.reporter, Views: n.views, Calls: n.calls, Agreement: n.agreement})
+	n.upgrader = upgrade.New(upgrade.Dependencies{Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, Agreement: n.agreement})
+	n.bootstrapper = bootstrap.New(bootstrap.Dependencies{Reporter: n.reporter, Views: n.views, Calls: n.calls, Agreement: n.agreement, Upgrader: n.upgrader})
 	n.coordinator = reconfiguration.New(reconfiguration.Dependencies{
 		Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
 		Agreement: n.agreement, SlotOwners: n.slotOwners, Rebalancer: n.rebalancer, Bootstrapper: n.bootstrapper,
@@ -96,6 +99,7 @@ func (n *node) setUpMembership() {
 	redundancy.RegisterMethods(n.calls, n.reporter)
 	n.addRoutes(n.agreement.ListRoutes()...)
 	n.addRoutes(n.coordinator.ListRoutes()...)
+	n.addRoutes(n.upgrader.ListRoutes()...)
 	n.addTask(n.replicas.RetryDeletions)
 }
 
@@ -107,7 +111,7 @@ func (n *node) setUpBackup() {
 	})
 	dataServer := dataserver.New(dataserver.Dependencies{
 		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
-		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper,
+		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper, RequestOpening: n.upgrader.ForceJoin,
 	})
 	n.addRoutes(admin.NewDataRoutes(dataServer)...)
 	n.addTask(n.comparator.RunComparisons)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 )
 
@@ -26,6 +27,8 @@ type Host struct {
 	WrapMachine func(replica.StateMachine) replica.StateMachine
 	// ShouldDropProbe, unless nil, is called for each received clock probe.
 	ShouldDropProbe func() bool
+	// ClusterVersions is that of view.Holder.
+	ClusterVersions version.Range
 }
 
 // selectMemory keeps the proofs in the process if the machine has no file system in memory.

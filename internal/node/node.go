@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/slotowner"
+	"github.com/vurelia/onetrip/internal/cluster/upgrade"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/feedsource"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
@@ -86,7 +87,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
-	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
+	n := &node{self: self, views: &view.Holder{Self: self, ClusterVersions: host.ClusterVersions}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
@@ -108,8 +109,8 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	if current == nil {
 		current = membership.New(file, 0)
 	}
-	if err := agreement.CheckMembership(current, file, n.self); err != nil {
-		return err
+	if err := errors.Join(agreement.CheckMembership(current, file, n.self), upgrade.CheckStoredVersion(n.storage, current, n.views.GetBuild().Range)); err != nil {
+		return errors.Join(err, n.storage.Close())
 	}
 	cluster, layout := current.ResolveAtStart(file, n.self)
 	peers := layout.GetPeers(n.self)
@@ -169,13 +170,19 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 			n.reportFailure(fmt.Errorf("client listener: %w", err))
 		}
 	}()
-	// Clients are routed to other sites meanwhile.
-	openErrors := make(chan error, 1)
-	go func() { openErrors <- n.runUntilFailure(n.replicas.OpenReplicas) }()
 	closeParts := func() error {
 		running.Wait()
 		return errors.Join(n.replicas.Close(), n.transport.Close(), n.storage.Close())
 	}
+	if err := n.leaveEarlierRelease(stopRequest, adminServer.gate); errors.Is(err, context.Canceled) {
+		cancel()
+		return errors.Join(n.server.Close(), closeParts())
+	} else if err != nil {
+		return err
+	}
+	// Clients are routed to other sites meanwhile.
+	openErrors := make(chan error, 1)
+	go func() { openErrors <- n.runUntilFailure(n.replicas.OpenReplicas) }()
 	select {
 	case err := <-openErrors:
 		if err != nil {

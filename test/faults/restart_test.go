@@ -56,13 +56,7 @@ func (c *testCluster) runRollingRestart(loadDuration time.Duration, minMargin in
 		start := time.Now()
 		var stopTimes []time.Duration
 		for _, node := range nodes {
-			c.waitUntil("a safe stop of "+node.name, func(ctx context.Context) error {
-				check, err := c.getAdmin(node.target).CheckStop(ctx)
-				if err == nil {
-					err = check.Check(minMargin)
-				}
-				return err
-			})
+			c.waitUntilSafeToStop(node.target, minMargin)
 			node.generation.Add(1)
 			stopTime := time.Now()
 			c.ApplyFault("stop", node.target)
@@ -73,10 +67,18 @@ func (c *testCluster) runRollingRestart(loadDuration time.Duration, minMargin in
 		}
 		c.t.Logf("restarted %d nodes in %v; a stop took %v to %v", len(nodes), time.Since(start), slices.Min(stopTimes), slices.Max(stopTimes))
 	})
-	if counts := report.Overall.Errors; counts.Unknown+counts.NoQuorum+counts.Overloaded+counts.TimedOut > 0 {
-		c.t.Errorf("the load got error replies or timeouts: %+v", counts)
-	}
+	c.checkNoErrorReplies(report)
 	return report
+}
+
+func (c *testCluster) waitUntilSafeToStop(target string, minMargin int) {
+	c.waitUntil("a safe stop of "+target, func(ctx context.Context) error {
+		check, err := c.getAdmin(target).CheckStop(ctx)
+		if err == nil {
+			err = check.Check(minMargin)
+		}
+		return err
+	})
 }
 
 // startWriters writes to all slots through every node, open loop, until the result is called.

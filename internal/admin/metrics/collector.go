@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 )
@@ -58,11 +58,9 @@ func (*Collector) Describe(chan<- *prometheus.Desc) {}
 func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	v := c.GetView()
 	s := scrape{output, v.Cluster.Nodes[v.Self].Site}
-	version := "unknown"
-	if build, isKnown := debug.ReadBuildInfo(); isKnown {
-		version = build.Main.Version
-	}
-	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", v.Cluster.Name, "node", v.Cluster.Nodes[v.Self].Name, "version", version)
+	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", v.Cluster.Name, "node", v.Cluster.Nodes[v.Self].Name, "version", version.Current.Release, "commit", version.Current.Commit)
+	s.addGauge("onetrip_cluster_version", "The cluster version that this node has stored, or 0 without a membership.", float64(v.Membership.GetClusterVersion()))
+	s.addGauge("onetrip_max_cluster_version", "The highest cluster version that this node's binary supports.", float64(version.Current.Max))
 	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(c.Reporter.CheckReadiness() == nil))
 	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(v.Cluster.Sites)))
 	s.addGauge("onetrip_cluster_partitions", "Bootstrapped partitions of the cluster.", float64(countBootstrappedPartitions(v.Membership)))

@@ -23,14 +23,15 @@ func (r *Reporter) GetStatus(ctx context.Context) admin.Status {
 	v := r.node.GetView()
 	own, ids := v.Cluster.Nodes[v.Self], v.Placement.GetPartitionIDs()
 	status := admin.Status{
-		Cluster:    v.Cluster.Name,
-		Node:       own.Name,
-		Site:       own.Site,
-		Version:    version.Current,
-		IsReady:    r.CheckReadiness() == nil,
-		Sites:      v.Cluster.GetSiteNames(knowledge.NewFullSiteSet(len(v.Cluster.Sites))),
-		RoundTrips: r.getDelays().RoundTrips,
-		Partitions: make([]admin.PartitionStatus, len(ids)),
+		Cluster:        v.Cluster.Name,
+		Node:           own.Name,
+		Site:           own.Site,
+		Version:        version.Current,
+		ClusterVersion: v.Membership.GetClusterVersion(),
+		IsReady:        r.CheckReadiness() == nil,
+		Sites:          v.Cluster.GetSiteNames(knowledge.NewFullSiteSet(len(v.Cluster.Sites))),
+		RoundTrips:     r.getDelays().RoundTrips,
+		Partitions:     make([]admin.PartitionStatus, len(ids)),
 	}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPartitions)

@@ -59,7 +59,9 @@ func (s *Server) findSurvivor(ctx context.Context, id placement.PartitionID) ins
 }
 
 func (s *Server) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
-	if found.IsOpening = s.Replicas.IsOpeningReplicas(); !found.IsOpening {
+	if found.IsOpening = s.Replicas.IsOpeningReplicas(); found.IsOpening {
+		s.RequestOpening()
+	} else {
 		err = s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) (err error) {
 			found.Survivor, err = s.describeCheckpoint(id, snapshot)
 			return err

@@ -40,6 +40,8 @@ type Dependencies struct {
 	Replicas     *replicaset.Set
 	SlotOwners   *slotowner.Reader
 	Bootstrapper *bootstrap.Service
+	// RequestOpening makes a node open the data of an earlier release without a majority.
+	RequestOpening func()
 }
 
 // Server implements admin.DataServer.

@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
@@ -106,6 +107,8 @@ func (s *Service) AdoptMembership(next *membership.Membership) error {
 		return errForked
 	} else if err := CheckMembership(next, previous.Cluster, s.Self); err != nil {
 		return err
+	} else if err := s.Views.GetBuild().CheckSupport(next.GetClusterVersion()); err != nil {
+		return s.Replicas.StopOnError(err)
 	} else if err := s.Replicas.CheckStoresUnlocked(previous, next); err != nil {
 		return err
 	}
@@ -147,15 +150,17 @@ func (s *Service) publishView(v *view.View) {
 	s.Monitor.Reconfigure(v.Cluster, peers)
 	s.Router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
 	s.Transport.Reconfigure(v.Cluster, peers)
-	s.Logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.Placement.GetPartitions(s.Self))
+	s.Logger.Info("new membership", "version", next.Version, "cluster_version", next.GetClusterVersion(), "node_count", len(next.Nodes), "partitions", v.Placement.GetPartitions(s.Self))
 }
 
-// publishIdentity records what the membership of v says about this node, and which peers it admits.
+// publishIdentity records what the membership of v says about this node, which formats it writes, and which peers it admits.
 func (s *Service) publishIdentity(v *view.View) {
 	if v.Membership.Version != 0 {
 		s.Monitor.MarkMember()
 	}
 	versions := transport.Versions{Own: uint64(v.Membership.Version), Joined: map[string]uint64{}}
+	versions.Cluster = transport.ClusterVersions{Supported: s.Views.GetBuild().Range, Active: v.Membership.GetClusterVersion()}
+	version.Activate(versions.Cluster.Active)
 	for _, member := range v.Membership.Nodes {
 		versions.Joined[member.Name] = uint64(member.JoinVersion)
 	}

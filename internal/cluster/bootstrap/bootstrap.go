@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/upgrade"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
@@ -53,6 +54,7 @@ type Dependencies struct {
 	Views     *view.Holder
 	Calls     *rpc.Endpoint
 	Agreement *agreement.Service
+	Upgrader  *upgrade.Service
 }
 
 // Service runs and serves bootstraps at one node.
@@ -219,6 +221,10 @@ func (s *Service) serveBootstrapID(ctx context.Context, _ struct{}) (none struct
 		first.Bootstrap = membership.BootstrapID(rand.Uint64() | 1)
 		if err := s.recordBootstrapMembers(ctx, v, first); err != nil {
 			return none, err
+		}
+		var err error
+		if first.ClusterVersion, err = s.Upgrader.SelectInitialVersion(ctx, v); err != nil {
+			return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 		}
 		if err := s.Agreement.AdoptMembership(s.Agreement.AddLineages(ctx, first, nil)); err != nil {
 			return none, err

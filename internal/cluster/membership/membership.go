@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // Version counts the memberships of a cluster. The nodes agree on one membership for each version.
@@ -128,6 +129,8 @@ type Membership struct {
 	// Lineages holds, by site, the lineage that the first partition's node had before this version was proposed, or zero. A node
 	// that still has it has lost no vote on the successor.
 	Lineages []uint64 `json:"lineages,omitempty"`
+	// ClusterVersion is zero in the memberships of the releases without one. Read it with GetClusterVersion.
+	ClusterVersion formats.Cluster `json:"cluster_version,omitempty"`
 	// Ancestors holds the digests of the preceding versions, the latest last.
 	Ancestors []uint64 `json:"ancestors,omitempty"`
 }

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -24,6 +26,15 @@ var (
 type Holder struct {
 	atomic.Pointer[View]
 	Self config.NodeID
+	// ClusterVersions, unless zero, replaces the range of this binary in a simulation.
+	ClusterVersions version.Range
+}
+
+// GetBuild describes the node's binary.
+func (h *Holder) GetBuild() version.Build {
+	build := version.Current
+	build.Range = cmp.Or(h.ClusterVersions, build.Range)
+	return build
 }
 
 // GetMembership returns the current membership. Its version is 0 while it is provisional.

@@ -15,10 +15,11 @@ import (
 
 // In a handshake, which follows that of TLS if TLS is on, each side
 // sends protocolMagic, one byte of protocolVersion, and one frame. The
-// dialer's frame is a hello. The acceptor's is empty, or the text of its reason to refuse.
+// dialer's frame is a hello. The acceptor's has one string, which is empty or its reason to refuse.
+// A decoder ignores further fields, so a later release can append some, and protocolVersion never changes.
 const (
 	protocolMagic   = "ONETRIP"
-	protocolVersion = 7
+	protocolVersion = 8
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second
@@ -38,6 +39,7 @@ type hello struct {
 	membershipVersion uint64 // see SetVersions
 	// toProcess is zero if any process of the name toName may accept.
 	fromProcess, toProcess processID
+	clusterVersions        ClusterVersions
 }
 
 func serializeHello(c *codec.Coder, h *hello) {
@@ -48,6 +50,21 @@ func serializeHello(c *codec.Coder, h *hello) {
 	codec.Unsigned(c, &h.membershipVersion)
 	codec.Unsigned(c, &h.fromProcess)
 	codec.Unsigned(c, &h.toProcess)
+	serializeClusterVersions(c, &h.clusterVersions)
+}
+
+// decodeKnownFields decodes the start of the payload of a handshake.
+func decodeKnownFields[T any](payload []byte, serializeFields func(*codec.Coder, *T)) (decoded T, _ error) {
+	decoder := codec.NewDecoder(payload)
+	serializeFields(decoder, &decoded)
+	codec.RawBytes(decoder, new([]byte), len(decoder.GetBytes()))
+	return decoded, decoder.Finish()
+}
+
+func writeAnswer(connection net.Conn, refusal string) error {
+	encoder := codec.NewEncoder(nil)
+	codec.String(encoder, &refusal)
+	return writeHandshake(connection, encoder.GetBytes())
 }
 
 // caller is an accepted connection whose dialer has been identified.
@@ -106,7 +123,7 @@ func (t *Transport) dialWithHello(ctx context.Context, to config.NodeID, request
 		return nil, err
 	}
 	request.clusterName, request.fromName, request.toName = t.getCluster().Name, t.getNodeName(t.options.Self), t.getNodeName(to)
-	request.membershipVersion, request.fromProcess = t.versions.Load().Own, t.process
+	request.membershipVersion, request.fromProcess, request.clusterVersions = t.versions.Load().Own, t.process, t.getClusterVersions()
 	var secured net.Conn
 	err = runHandshake(ctx, connection, func() (err error) {
 		if secured, err = t.startTLS(tls.Client, connection); err != nil {
@@ -134,8 +151,12 @@ func sendHello(connection net.Conn, request hello) error {
 	if err := writeHandshake(connection, encoder.GetBytes()); err != nil {
 		return err
 	}
-	refusal, err := readHandshake(connection)
-	if len(refusal) > 0 {
+	answer, err := readHandshake(connection)
+	if err != nil {
+		return err
+	}
+	refusal, err := decodeKnownFields(answer, codec.String)
+	if refusal != "" {
 		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, refusal)
 	}
 	return err
@@ -149,9 +170,9 @@ func (t *Transport) answerHandshake(connection net.Conn) (accepted caller, err e
 			return err
 		}
 		if accepted, err = t.receiveHello(secured); err != nil {
-			return errors.Join(err, writeHandshake(secured, []byte(err.Error())))
+			return errors.Join(err, writeAnswer(secured, err.Error()))
 		}
-		return writeHandshake(secured, nil)
+		return writeAnswer(secured, "")
 	})
 	return accepted, err
 }
@@ -161,10 +182,8 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 	if err != nil {
 		return caller{}, err
 	}
-	var request hello
-	decoder := codec.NewDecoder(payload)
-	serializeHello(decoder, &request)
-	if err := decoder.Finish(); err != nil {
+	request, err := decodeKnownFields(payload, serializeHello)
+	if err != nil {
 		return caller{}, err
 	}
 	switch clusterName, ownName := t.getCluster().Name, t.getNodeName(t.options.Self); {
@@ -178,7 +197,7 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 	if err := verifyNodeName(connection, request.fromName); err != nil {
 		return caller{}, err
 	}
-	if err := t.checkJoinVersion(request); err != nil {
+	if err := errors.Join(t.checkJoinVersion(request), t.checkClusterVersions(request)); err != nil {
 		return caller{}, err
 	}
 	id, err := t.findCaller(request.fromName, request.isStream)

@@ -7,7 +7,8 @@ type Versions struct {
 	// Own is the version of this node's membership, or zero if it has none.
 	Own uint64
 	// Joined has, by name, the version that gave a node its peer address.
-	Joined map[string]uint64
+	Joined  map[string]uint64
+	Cluster ClusterVersions
 }
 
 // SetVersions makes the handshake refuse a dialer whose membership precedes the addition of the node of its name. The

@@ -30,10 +30,13 @@ var (
 	CheckpointHeader   = New("checkpoint header", 2, 2)
 	CheckpointMetadata = New("checkpoint metadata", 1, 2)
 
+	// A node reads these before it knows the cluster version. They must not change, or an earlier binary cannot name the remedy.
+	LayoutFile     = New("layout file", 2, 3)
+	EntryFile      = New("entry file", 1, 1)
+	MembershipFile = New("membership file", 1, 1)
+	VersionPromise = New("version promise", 1, 1)
+
 	// The other files of a data directory.
-	LayoutFile      = New("layout file", 2, 2)
-	EntryFile       = New("entry file", 1, 1)
-	MembershipFile  = New("membership file", 1, 1)
 	StoppedLog      = New("stopped log", 1, 1)
 	CopyMarker      = New("copy marker", 1, 1)
 	WrongRowsMarker = New("wrong-rows marker", 1, 1)

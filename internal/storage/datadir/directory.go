@@ -19,9 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -68,6 +66,7 @@ type Directory struct {
 	Log *wal.Log
 
 	lock      io.Closer
+	layout    layout
 	logFailed chan struct{} // closed when the log fails
 	// records has an entry for each partition with records in the log. It holds those that were replayed
 	// until a replica takes them.
@@ -207,32 +206,10 @@ func (d *Directory) DeleteStore(id placement.PartitionID) error {
 	return d.GetFileSystem().RemoveAll(deleted)
 }
 
-// describeLayout returns the part of the configuration that cannot change for a data directory.
-func describeLayout(cluster *config.Cluster, self config.NodeID) string {
-	own := cluster.Nodes[self]
-	return fmt.Sprintf("cluster %q, site %q with index %d of %d, node %q", cluster.Name, own.Site, cluster.GetSite(self), len(cluster.Sites), own.Name)
-}
-
-// checkLayout refuses a directory that was written for another layout, and records the layout otherwise.
-func (d *Directory) checkLayout(expected string) error {
-	path := filepath.Join(d.Path, "layout")
-	var stored string
-	exists, err := diskfile.Read(d.GetFileSystem(), path, formats.LayoutFile, func(c *codec.Coder) { codec.String(c, &stored) })
-	switch {
-	case errors.Is(err, diskfile.ErrDamaged):
-		d.Logger.Warn("rewriting a damaged layout file", "error", err)
-	case err != nil:
-		return err
-	case exists && stored != expected:
-		return fmt.Errorf("%s holds the data of [%s], but the configuration describes [%s]", d.Path, stored, expected)
-	case exists:
-		return nil
-	}
-	return diskfile.Write(d.GetFileSystem(), path, formats.LayoutFile, func(c *codec.Coder) { codec.String(c, &expected) })
-}
-
 // Close follows the closing of all machines.
-func (d *Directory) Close() error {
-	err := d.Log.Close()
+func (d *Directory) Close() (err error) {
+	if d.Log != nil {
+		err = d.Log.Close()
+	}
 	return errors.Join(err, d.lock.Close())
 }

@@ -48,6 +48,8 @@ type Options struct {
 	ReusedPrefix string
 	// ShouldSpreadRandomly sends each command to any node of its site, not to the owner of its slot.
 	ShouldSpreadRandomly bool
+	// ShouldFollowReadiness sends no command to a node whose /readyz fails, as a load balancer does.
+	ShouldFollowReadiness bool
 	// MaxConnections bounds the connections for each node and class of operation.
 	MaxConnections int
 	// IsUnpipelined sends each request on the least recently used connection. Only the descriptor limit bounds their number.

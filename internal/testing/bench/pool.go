@@ -28,6 +28,7 @@ const (
 type pool struct {
 	connections    []*connection
 	connectedCount atomic.Int32
+	isWithdrawn    atomic.Bool // see followReadiness
 
 	// Used by the site's generator only.
 	nextIndex int
@@ -36,7 +37,7 @@ type pool struct {
 
 // chooseConnection returns the connected connection that was used least recently, or nil.
 func (p *pool) chooseConnection() *connection {
-	for attempt := 0; attempt < len(p.connections) && p.connectedCount.Load() > 0; attempt++ {
+	for attempt := 0; attempt < len(p.connections) && p.connectedCount.Load() > 0 && !p.isWithdrawn.Load(); attempt++ {
 		p.nextIndex = (p.nextIndex + 1) % len(p.connections)
 		if candidate := p.connections[p.nextIndex]; candidate.isConnected.Load() {
 			return candidate
@@ -93,6 +94,9 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	for _, origin := range r.loadSites {
 		origin.isUnpipelined = r.IsUnpipelined
 		for _, member := range origin.nodes {
+			if r.ShouldFollowReadiness {
+				group.Go(func() { r.followReadiness(ctx, member) })
+			}
 			for class := range classFollowUp + 1 {
 				owner := &member.pools[class]
 				for range r.computePoolSize(origin, class) {

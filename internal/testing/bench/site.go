@@ -35,8 +35,8 @@ type site struct {
 
 // node is one server, with a pool of connections for each class of operation.
 type node struct {
-	address, shardAddress string
-	pools                 [classFollowUp + 1]pool
+	address, shardAddress, adminAddress string
+	pools                               [classFollowUp + 1]pool
 	// dialSemaphore makes the connections of a node that is down wait behind one that retries.
 	dialSemaphore chan struct{}
 	isDown        atomic.Bool
@@ -46,7 +46,7 @@ type node struct {
 // discoverSites corrects the owners for the sites that get load.
 func (s *site) addNodes(members []clusterfile.Node) {
 	for _, member := range members {
-		s.nodes = append(s.nodes, &node{address: member.ClientAddress, shardAddress: member.ShardAddress, dialSemaphore: make(chan struct{}, 1)})
+		s.nodes = append(s.nodes, &node{address: member.ClientAddress, shardAddress: member.ShardAddress, adminAddress: member.AdminAddress, dialSemaphore: make(chan struct{}, 1)})
 	}
 	for slot := range s.slotOwners {
 		s.slotOwners[slot] = uint16(slot * len(members) / slotmap.SlotCount)

@@ -47,6 +47,7 @@ var actions = []action{
 	newFault("jitter", "MAX_MS SITE...", "Add a random delay of up to MAX_MS; 0 undoes it", newSiteFault((*linkfault.State).SetJitter)),
 	newFault("loss", "PERCENT SITE...", "Lose packets, which TCP retransmits; 0 undoes it", newSiteFault((*linkfault.State).SetLoss)),
 	newFault("skew-clock", "MS TARGET...", "Offset wall clocks by MS, which may be negative; 0 undoes it", skewClocks),
+	{upgradeAction, "BINARY TARGET...", "Drain each node, restart it with BINARY, and wait until it serves", upgradeNodes},
 	newChange("resize", "COUNT", "Add or remove nodes until every site has COUNT", resizeSites),
 	newChange("add-node", "SITE...", "Add a node for each SITE", addNodes),
 	newChange("remove-node", "TARGET...", "Remove nodes, once their replicas have moved or retired", removeNodes),

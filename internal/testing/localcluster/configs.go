@@ -23,6 +23,7 @@ func (m *manifest) buildConfig(listed *memberList) *config.Cluster {
 		TokenRetention: cmp.Or(m.TokenRetention, config.DefaultTokenRetention),
 		StaleReadLimit: config.DefaultStaleReadLimit,
 		MaxClockError:  m.MaxClockError,
+		DrainDelay:     m.DrainDelay,
 		CacheBytes:     m.CacheBytes,
 		FaultFile:      faultFileName,
 	}

@@ -42,10 +42,14 @@ type controlRequest struct {
 // ApplyFault asks the supervisor of the cluster in dataDirectory to inject a fault, and returns once it
 // is in force. DescribeActions lists the actions and their arguments.
 func ApplyFault(ctx context.Context, dataDirectory, action string, arguments []string) error {
-	if _, err := findAction(action, len(arguments)); err != nil {
+	_, err := findAction(action, len(arguments))
+	if err == nil && action == upgradeAction {
+		arguments, err = resolveBinary(arguments)
+	}
+	if err != nil {
 		return err
 	}
-	err := callSupervisor(ctx, dataDirectory, http.MethodPost, faultPath, controlRequest{Action: action, Arguments: arguments})
+	err = callSupervisor(ctx, dataDirectory, http.MethodPost, faultPath, controlRequest{Action: action, Arguments: arguments})
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, admin.ErrForbidden):
 		return fmt.Errorf("no local cluster is running in %s; start one with 'onetrip local'", dataDirectory)

@@ -60,6 +60,7 @@ type manifest struct {
 	StatusInterval time.Duration     `json:"status_interval_ns"`
 	TokenRetention time.Duration     `json:"token_retention_ns,omitempty"`
 	MaxClockError  time.Duration     `json:"max_clock_error_ns,omitempty"`
+	DrainDelay     time.Duration     `json:"drain_delay_ns,omitempty"`
 	CacheBytes     int64             `json:"cache_bytes"`
 	IsSecure       bool              `json:"secure"`
 }
@@ -122,6 +123,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
 	m.TokenRetention = cmp.Or(options.TokenRetention, m.TokenRetention)
 	m.MaxClockError = *cmp.Or(options.MaxClockError, &m.MaxClockError)
+	m.DrainDelay = cmp.Or(options.DrainDelay, m.DrainDelay)
 	if saved == nil {
 		nodesPerSite := cmp.Or(options.NodesPerSite, 1)
 		if nodesPerSite < 1 || nodesPerSite > maxNodesPerSite {

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type node struct {
 	// logOffset is where the output of process begins in the log.
 	logOffset int64
 	process   *process
+	// executable is empty until an upgrade replaces that of the cluster.
+	executable string
 }
 
 // GetLogPath returns the file to which the named node's output is appended.
@@ -59,7 +62,7 @@ func (c *Cluster) startNode(n *node) error {
 	if !c.manifest.hasNode(n.Name) {
 		configPath = filepath.Join(c.directory, previousConfigName)
 	}
-	command := exec.Command(c.executable, "serve", "--config", configPath, "--node", n.Name)
+	command := exec.Command(cmp.Or(n.executable, c.executable), "serve", "--config", configPath, "--node", n.Name)
 	command.Stdout, command.Stderr = log, log
 	// The last value of a variable wins, so the user's GOMAXPROCS overrides this one.
 	threadLimit := getThreadLimit(runtime.GOMAXPROCS(0), len(c.manifest.Nodes))

@@ -34,6 +34,8 @@ type Options struct {
 	TokenRetention time.Duration
 	// MaxClockError is that of config.Cluster. With nil, a resumed cluster keeps its value.
 	MaxClockError *time.Duration
+	// DrainDelay is that of config.Cluster.
+	DrainDelay time.Duration
 	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
 	// IsSecure turns on TLS and the user AdminUserName; see LoadCredentials. The cluster then stays secure.

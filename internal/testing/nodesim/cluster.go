@@ -107,6 +107,7 @@ func (c *Cluster) GetConfiguration() *config.Cluster {
 	file := &config.Cluster{
 		Name: "simulated", Scheme: cmp.Or(c.scenario.Scheme, config.DefaultScheme), CacheBytes: cacheBytes, MaxClockError: c.scenario.MaxClockError,
 		StatusInterval: config.DefaultStatusInterval, TokenRetention: config.DefaultTokenRetention, StaleReadLimit: config.DefaultStaleReadLimit,
+		DrainDelay: c.scenario.DrainDelay,
 	}
 	for site, name := range c.scenario.Workload.Topology.Sites {
 		file.Sites = append(file.Sites, config.Site{Name: name, Weight: c.scenario.Workload.Topology.Weights[site]})

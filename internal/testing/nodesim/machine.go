@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/node"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 )
@@ -23,13 +24,15 @@ import (
 // Machine runs one node. One goroutine at a time may call its methods.
 type Machine struct {
 	config.Node
-	cluster *Cluster
-	address netip.Addr
-	random  *rand.Rand
-	disk    *disk
-	memory  *diskproof.Memory
-	clocks  hostClocks
-	process *process // nil while the node is down
+	// ClusterVersions is the range that the next process claims to support. Its formats are those of this binary.
+	ClusterVersions version.Range
+	cluster         *Cluster
+	address         netip.Addr
+	random          *rand.Rand
+	disk            *disk
+	memory          *diskproof.Memory
+	clocks          hostClocks
+	process         *process // nil while the node is down
 	// dropsProbes discards the clock probes that the node receives, and no other frames.
 	dropsProbes atomic.Bool
 }
@@ -68,7 +71,9 @@ func (m *Machine) logAction(action string, attributes ...any) {
 }
 
 // Start starts the node, which must be down, and does not wait until it serves.
-func (m *Machine) Start() {
+func (m *Machine) Start() { m.startProcess(m.cluster.reportFailure) }
+
+func (m *Machine) startProcess(reportFailure func(error)) {
 	m.logAction("start")
 	c, file := m.cluster, m.cluster.GetConfiguration()
 	stopRequest, requestStop := context.WithCancel(context.Background())
@@ -77,7 +82,7 @@ func (m *Machine) Start() {
 	m.process = p
 	host := node.Host{
 		FileSystem: m.disk, Memory: m.memory, Clocks: m.clocks, Listen: p.sockets.Listen, Dial: p.sockets.DialContext, WrapMachine: p.processor.wrapMachine,
-		ShouldDropProbe: m.dropsProbes.Load,
+		ShouldDropProbe: m.dropsProbes.Load, ClusterVersions: m.ClusterVersions,
 	}
 	c.processes.Go(func() {
 		defer close(p.exited)
@@ -90,7 +95,7 @@ func (m *Machine) Start() {
 			err = node.Run(stopRequest, host, file, self, c.newNodeLogger(m.Name, &p.isKilled))
 		}
 		if err != nil && !p.isKilled.Load() {
-			c.reportFailure(fmt.Errorf("node %s stopped: %w", m.Name, err))
+			reportFailure(fmt.Errorf("node %s stopped: %w", m.Name, err))
 		}
 	})
 }

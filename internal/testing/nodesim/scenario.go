@@ -34,6 +34,8 @@ type Scenario struct {
 	Scheme       string // auto by default
 	// MaxClockError is that of config.Cluster, for the nodes that start afterwards.
 	MaxClockError time.Duration
+	// DrainDelay is that of config.Cluster. Unless it is zero, the load avoids the nodes that are not ready.
+	DrainDelay time.Duration
 	// Warmup is the start of the load that the latencies exclude.
 	Warmup time.Duration
 	// InjectFaults is optional, and starts with the load. It must leave a connected majority, and no node paused or cut off.
@@ -81,12 +83,16 @@ func (c *Cluster) runLoad(ctx context.Context) (result *Result, err error) {
 	file := &clusterfile.File{Sites: c.scenario.Workload.Topology.Sites}
 	for _, m := range c.ListMachines() {
 		file.Nodes = append(file.Nodes, clusterfile.Node{Name: m.Name, Site: m.Site, ClientAddress: m.ClientAddress})
+		if c.scenario.DrainDelay > 0 {
+			file.Nodes[len(file.Nodes)-1].AdminAddress = m.AdminAddress
+		}
 	}
 	result = &Result{}
 	result.Report, err = bench.Run(ctx, bench.Options{
 		Cluster: file, Workload: c.scenario.Workload, Seed: c.scenario.Seed, Credentials: c.getCredentials(), HasSimulatedClock: true,
 		Progress: io.Discard, ShouldPreload: true, MaxConnections: bench.DefaultMaxConnections, HistoryLimit: bench.DefaultHistoryLimit,
 		ReplyTimeout: ReplyLimit, RecoveryTimeout: bench.DefaultRecoveryTimeout, Warmup: c.scenario.Warmup, ApplyFault: c.applyFault,
+		ShouldFollowReadiness: c.scenario.DrainDelay > 0,
 		RunBesideLoad: func(ctx context.Context) error {
 			c.loadStart = time.Now()
 			c.logger.Warn("simulator: the load starts")

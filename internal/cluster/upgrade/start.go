@@ -1,0 +1,66 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
+)
+
+const joinPollInterval = 200 * time.Millisecond
+
+// ErrNotJoined describes a node during JoinMajority.
+var ErrNotJoined = errors.New("the node has the data of an earlier release, and leaves it unchanged until a majority of the sites run this release")
+
+// CheckStoredVersion returns an error unless a binary with the versions supported may run on directory, which has stored.
+func CheckStoredVersion(directory *datadir.Directory, stored *membership.Membership, supported version.Range) error {
+	if stored.Version != 0 {
+		if err := supported.CheckSupport(stored.GetClusterVersion()); err != nil {
+			return err
+		}
+	}
+	promise, err := directory.LoadVersionPromise()
+	if err == nil && promise.IsBinding(stored) && promise.ClusterVersion > supported.Max {
+		return fmt.Errorf("the cluster may be finalized at cluster version %d, and this binary supports %v; start the newer binary, and repeat 'onetrip upgrade finalize'",
+			promise.ClusterVersion, supported)
+	}
+	return err
+}
+
+// JoinMajority waits until a partition of this node has a majority of nodes with cluster versions, and then makes the
+// earlier releases refuse the data directory. It must precede the opening of the log and the stores.
+func (s *Service) JoinMajority(ctx context.Context) error {
+	s.Logger.Warn(ErrNotJoined.Error())
+	if err := timer.PollUntil(ctx, joinPollInterval, func() (bool, error) { return s.isJoinForced.Load() || s.reachesMajority(ctx), nil }); err != nil {
+		return err
+	}
+	s.Logger.Info("converting the data directory; the earlier release can no longer open it")
+	return s.Storage.FenceEarlierReleases()
+}
+
+// ForceJoin ends the wait of JoinMajority, for a salvage.
+func (s *Service) ForceJoin() { s.isJoinForced.Store(true) }
+
+func (s *Service) reachesMajority(ctx context.Context) bool {
+	layout := s.Views.GetPlacement()
+	ids := layout.GetPartitions(s.Views.Self)
+	if len(ids) == 0 {
+		ids = layout.GetPartitionIDs()[:1]
+	}
+	return slices.Contains(rpc.MapConcurrently(ids, rpc.MaxConcurrentPartitions, func(id placement.PartitionID) bool {
+		nodes := layout.GetReplicaNodes(id)
+		outcomes := rpc.CallNodes[admin.NodeVersion](ctx, s.Calls, nodes, methodDescribeVersion, struct{}{})
+		answers := slices.DeleteFunc(outcomes, func(outcome rpc.Outcome[admin.NodeVersion]) bool { return outcome.Err != nil })
+		return len(answers) >= knowledge.GetMajority(len(nodes))
+	}), true)
+}

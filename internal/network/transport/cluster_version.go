@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
+)
+
+// ClusterVersions describes one end of a connection.
+type ClusterVersions struct {
+	// Supported defaults to the range of this binary.
+	Supported version.Range
+	// Active is zero until the node has a membership.
+	Active formats.Cluster
+}
+
+func serializeClusterVersions(c *codec.Coder, versions *ClusterVersions) {
+	codec.Unsigned(c, &versions.Supported.Min)
+	codec.Unsigned(c, &versions.Supported.Max)
+	codec.Unsigned(c, &versions.Active)
+}
+
+func (v ClusterVersions) getWritten() formats.Cluster { return max(v.Active, v.Supported.Min) }
+
+func (t *Transport) getClusterVersions() ClusterVersions {
+	own := t.versions.Load().Cluster
+	own.Supported = cmp.Or(own.Supported, version.Current.Range)
+	return own
+}
+
+// checkClusterVersions refuses a link if one end writes formats that are too new for the other. It refuses no stream,
+// since the membership that an outdated node fetches stops it with the remedy.
+func (t *Transport) checkClusterVersions(request hello) error {
+	dialer, acceptor := request.clusterVersions, t.getClusterVersions()
+	if request.isStream || dialer.getWritten() <= acceptor.Supported.Max && acceptor.getWritten() <= dialer.Supported.Max {
+		return nil
+	}
+	return fmt.Errorf("%w: node %q writes cluster version %d and supports %v; node %q writes %d and supports %v", ErrIncompatible,
+		request.fromName, dialer.getWritten(), dialer.Supported, request.toName, acceptor.getWritten(), acceptor.Supported)
+}

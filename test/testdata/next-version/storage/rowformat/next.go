@@ -1,0 +1,4 @@
+package rowformat
+
+// revisionRecordVersion is IncarnationRecordVersion with Record.Revision after the first byte.
+const revisionRecordVersion = collectionRecordVersion + 1
