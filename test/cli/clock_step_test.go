@@ -26,7 +26,7 @@ func TestDocumentedClockStepRunbookRunsAsWritten(t *testing.T) {
 	node := cluster.GetFile().Nodes[0]
 	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress, ReadTimeout: commandTimeout})
 	defer func() { _ = client.Close() }()
-	blocks := readShellBlocks(t, "Clock steps")
+	blocks := readShellBlocks(t, "operations.md", "Clock steps")
 	runBlock := func(index int) string {
 		ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 		defer cancel()

@@ -119,6 +119,9 @@ func (c *testCluster) checkNextVersion(targets []string, isEnabled bool) {
 	c.t.Helper()
 	for _, target := range targets {
 		client, key := c.connectClient(target), "revised:"+target
+		if info := client.Info(c.t.Context(), "server").Val(); strings.Contains(info, fmt.Sprint("onetrip_cluster_version:", nextClusterVersion)) != isEnabled {
+			c.t.Fatalf("INFO at %s is %q; the next version is enabled: %v", target, info, isEnabled)
+		}
 		testutil.RequireNoError(c.t, client.Incr(c.t.Context(), key).Err())
 		for index, arguments := range [][]any{{"REVISE", key}, {"EVAL", "return redis.call('REVISE', KEYS[1])", 1, key}} {
 			revision, err := client.Do(c.t.Context(), arguments...).Int()
