@@ -46,6 +46,11 @@ type fileStore struct {
 // batch, which is empty for a new store. It verifies metadata and the trailers of files; a block is
 // verified when it is read. It waits until the row table is loaded, but not beyond 20 s after NewCache.
 func Open(directory string, options Options) (Store, []byte, error) {
+	return openFileStore(directory, options, func(*fileStore) error { return nil })
+}
+
+// openFileStore is Open, and calls openTokens during the warm-up.
+func openFileStore(directory string, options Options, openTokens func(*fileStore) error) (Store, []byte, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default
 	}
@@ -65,7 +70,7 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	options.Cache.addStore(s)
 	s.updateTableLimit()
 	s.chargeFileIndexes(s.current)
-	if err := s.waitForWarmUp(); err != nil {
+	if err := s.waitForWarmUp(openTokens); err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.Close()))
 	}
 	s.stateMutex.Lock()
@@ -200,9 +205,7 @@ func (s *fileStore) Close() error {
 	go func() {
 		defer close(closed)
 		s.options.Cache.removeStore(s)
-		s.writeMutex.Lock()
-		s.clearTableLocked()
-		s.writeMutex.Unlock()
+		s.clearTable()
 		s.background.Wait()
 		s.Flush() // closing drops the layers in memory
 		s.closeMutex.Lock()

@@ -140,6 +140,12 @@ func (s *fileStore) applyFillLocked(fill tableFill) {
 	}))
 }
 
+func (r *residentRows) clearTable() {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	r.clearTableLocked()
+}
+
 // clearTableLocked needs writeMutex.
 func (r *residentRows) clearTableLocked() {
 	r.table.Clear()

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,26 +35,34 @@ type TokenStore struct {
 // OpenWithTokens is Open for the rows of package command.
 func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, error) {
 	options.manifestPrefix = rowformat.RowTokenManifest
-	rows, header, err := Open(directory, options)
+	s := &TokenStore{}
+	_, header, err := openFileStore(directory, options, s.openTokens)
 	if err != nil {
+		if tokens := s.tokens.Load(); tokens != nil {
+			tokens.Close()
+		}
 		return nil, nil, err
 	}
-	s := &TokenStore{fileStore: rows.(*fileStore), header: bytes.Clone(header)}
+	s.header = bytes.Clone(header)
+	return s, header, nil
+}
+
+func (s *TokenStore) openTokens(rows *fileStore) error {
+	s.fileStore = rows
 	var scanErr error
 	scanner := rowformat.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
 		scanErr = errors.Join(scanErr, s.scanCurrent(from, to, visit))
 	})
 	s.mayHaveLegacyTokens.Store(rowformat.HasLegacyTokens(scanner))
-	var tokens *tokentable.Table
-	if err = scanErr; err == nil {
-		tokens, err = tokentable.Open(s.options.FileSystem, s.current.files.Path, s.getIndexLimit(0), s.scanCurrent)
+	if scanErr != nil {
+		return scanErr
 	}
-	if err != nil {
-		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), rows.Close()))
+	tokens, err := tokentable.Open(s.options.FileSystem, s.current.files.Path, s.getIndexLimit(0), s.scanCurrent)
+	if err == nil {
+		s.tokens.Store(tokens)
+		s.chargeIndexToCache()
 	}
-	s.tokens.Store(tokens)
-	s.chargeIndexToCache()
-	return s, header, nil
+	return err
 }
 
 // getIndexLimit returns the bytes of memory for the index of the current table or that of a loader, given those of the other.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
@@ -18,8 +20,8 @@ const (
 	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
 	warmUpStepBytes = 2 << 20
 	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
-	warmUpChunkBytes = 256 << 10
-	warmUpChunkCount = 4 * warmUpReaderCount
+	warmUpChunkBytes = 64 << 10
+	warmUpChunkCount = 16 * warmUpReaderCount
 )
 
 // keyRange is [from, to). A nil to is unbounded.
@@ -46,7 +48,7 @@ func (c *rowChunk) appendRow(key, value []byte) {
 	start := len(c.buffer)
 	c.buffer = append(append(c.buffer, key...), value...)
 	row := c.buffer[start:]
-	c.writes = append(c.writes, Write{Key: unsafe.String(unsafe.SliceData(row), len(key)), Value: row[len(key):]})
+	c.writes = append(c.writes, Write{Key: unsafe.String(unsafe.SliceData(row), len(key)), Value: row[len(key):], Hash: rowkey.HashKey(key)})
 }
 
 // startWarmUp loads the rows into the table in the background, and calls onFinished when the table has
@@ -136,9 +138,9 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 	return err
 }
 
-// waitForWarmUp delays the node's start, because a replica that serves from Pebble alone is slow.
+// waitForWarmUp delays the node's start, because a replica that serves from its files alone is slow.
 // It returns the error of a read before the deadline. A later one stops the store.
-func (s *fileStore) waitForWarmUp() error {
+func (s *fileStore) waitForWarmUp(runMeanwhile func(*fileStore) error) error {
 	result, isAbandoned := make(chan error), make(chan struct{})
 	defer close(isAbandoned)
 	s.startWarmUp(func(err error) {
@@ -148,6 +150,10 @@ func (s *fileStore) waitForWarmUp() error {
 			s.stopOnError(err)
 		}
 	})
+	if err := runMeanwhile(s); err != nil {
+		s.clearTable()
+		return errors.Join(err, <-result)
+	}
 	select {
 	case err := <-result:
 		return err
