@@ -50,7 +50,7 @@ const fingerprintSize = int(unsafe.Sizeof(fingerprint(0)))
 type fingerprintShard struct {
 	slots            []fingerprint
 	homeCount, count int
-	region           []byte // the mapping of slots, or nil if they are in the Go heap
+	slab             *shardSlab // has slots, unless they are in the Go heap
 }
 
 func (s *fingerprintShard) getHomeIndex(f fingerprint) int {
@@ -85,24 +85,47 @@ func (s *fingerprintShard) placeFingerprints(source []fingerprint, store func(sl
 	}
 }
 
-func (s *fingerprintShard) buildLargerCopy() fingerprintShard {
+func (s *fingerprintShard) buildLargerCopy(set *fingerprintSet) fingerprintShard {
 	larger := fingerprintShard{homeCount: (s.count + 2) * 100 / minLoadPercent, count: s.count}
 	slotCount := larger.homeCount
 	larger.placeFingerprints(s.slots, func(slotIndex int, _ fingerprint) { slotCount = max(slotCount, slotIndex+1) })
 	if slotCount += overflowSlotCount; slotCount*fingerprintSize < minMappedShardBytes {
 		larger.slots = make([]fingerprint, slotCount)
 	} else {
-		larger.region = mapMemory(slotCount*fingerprintSize, false).region
-		larger.slots = unsafe.Slice((*fingerprint)(unsafe.Pointer(&larger.region[0])), slotCount)
+		larger.slots, larger.slab = set.allocateSlots(slotCount)
 	}
 	larger.placeFingerprints(s.slots, func(slotIndex int, f fingerprint) { larger.slots[slotIndex] = f })
 	return larger
 }
 
 func (s *fingerprintShard) releaseMemory() {
-	if s.region != nil {
-		mapping{region: s.region}.unmapMemory()
+	if s.slab == nil {
+		return
 	}
+	if s.slab.shardCount--; s.slab.shardCount == 0 {
+		s.slab.unmapMemory()
+		s.slab.memory = nil
+	}
+}
+
+// shardSlab is a mapping whose memory field is the unused rest. Shards grow at about the same time, so a slab is soon free after its first shard has moved.
+type shardSlab struct {
+	mapping
+	shardCount int
+}
+
+// allocateSlots lets the shards of a large set share huge pages, since a probe would otherwise miss the TLB.
+func (s *fingerprintSet) allocateSlots(slotCount int) ([]fingerprint, *shardSlab) {
+	size := slotCount * fingerprintSize
+	if isShared := s.byteCount >= 2*hugePageSize && size <= hugePageSize/4; !isShared {
+		s.lastSlab = &shardSlab{mapping: mapMemory(size, false)}
+	} else if s.lastSlab == nil || len(s.lastSlab.memory) < size {
+		s.lastSlab = &shardSlab{mapping: mapMemory(hugePageSize, true)}
+	}
+	slab := s.lastSlab
+	slots := unsafe.Slice((*fingerprint)(unsafe.Pointer(&slab.memory[0])), slotCount)
+	slab.memory, slab.shardCount = slab.memory[size:], slab.shardCount+1
+	return slots, slab
 }
 
 // fingerprintSet is a multiset of 40 bits of key hashes, in 4.7 to 6.3 bytes each. Two keys with the same bits have
@@ -110,6 +133,7 @@ func (s *fingerprintShard) releaseMemory() {
 type fingerprintSet struct {
 	count     int
 	byteCount int64
+	lastSlab  *shardSlab
 	shards    [1 << shardBits]fingerprintShard
 }
 
@@ -136,7 +160,7 @@ func (s *fingerprintSet) addHash(hash ownerHash, lock *writerLock) {
 	shard, f := s.getShard(hash), hash.getFingerprint()
 	if shard.isFull() {
 		lock.admitReaders()
-		full, larger := *shard, shard.buildLargerCopy()
+		full, larger := *shard, shard.buildLargerCopy(s)
 		lock.excludeReaders()
 		*shard = larger
 		lock.admitReaders()
