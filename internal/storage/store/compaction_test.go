@@ -21,7 +21,7 @@ func countFileLayers(t *testing.T, s Store) int { return len(waitForMerges(t, s)
 func waitForMerges(t *testing.T, s Store) (fileLayers []*sortedrun.Layer) {
 	g := s.(*fileStore).acquireCurrent()
 	defer g.releaseReference()
-	testutil.WaitUntil(t, "no merge runs", func() bool { return !g.hasRunningMerge() })
+	g.workers.Wait()
 	return g.getView().getFileLayers()
 }
 
@@ -161,7 +161,10 @@ func TestFault01PowerLossAtEveryStepOfLargeMergeKeepsTheRows(t *testing.T) {
 		return nil
 	})
 	s.Flush()
-	testutil.WaitUntil(t, "the deleted rows take no space", func() bool { return measureFiles(t, disk) < initialBytes/2+longValueBytes })
+	s.(*fileStore).current.workers.Wait()
+	if fileBytes := measureFiles(t, disk); fileBytes > initialBytes/2 {
+		t.Errorf("the files have %d bytes, expected at most half of %d", fileBytes, initialBytes)
+	}
 	if layerCount := countFileLayers(t, s); layerCount != 1 || commitCount.Load() < 4 {
 		t.Errorf("the store has %d layers after %d commits, expected 1 after at least 4", layerCount, commitCount.Load())
 	}
