@@ -64,9 +64,12 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum(), r.IsBlocked(submitted.Keys, submitted.Payload):
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
-	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes:
+	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes,
+		submitted.Transaction != nil && r.exceedsPieceWindow(submitted.Keys):
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
+	case submitted.Transaction != nil:
+		r.enterPieceWindows(&submitted)
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.getRequestTimeout())
 	if q.Transaction != nil || !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {

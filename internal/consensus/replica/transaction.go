@@ -47,6 +47,7 @@ type transactionState struct {
 	exchange     exchangeState
 	rows         exchangeRows
 	suspension   suspensionTable
+	windows      map[order.KeyHash]pieceWindow
 	partnerClock clockSample
 	tickAt       time.Duration
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.

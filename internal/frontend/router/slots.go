@@ -112,8 +112,8 @@ func (c *core) mergeTable(table slotmap.Table) bool {
 
 // routeTask sends a task of this node's client to the owners of its slots.
 func (c *core) routeTask(session Session, t *task) {
-	if len(c.spanningReads) > 0 {
-		c.orderEarlierReads(session, t)
+	if len(c.spanningReads) > 0 && c.orderAfterReads(session, t) {
+		return
 	}
 	switch operation := &t.operation; {
 	case operation.Watch > command.UnwatchedPart: // Its watch may be at a former owner.

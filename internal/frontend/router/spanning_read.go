@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
@@ -18,15 +17,18 @@ import (
 // ReplyChanged is that refusal. A client gets it only if the read can no longer run in the order of its connection.
 var ReplyChanged = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
 
-// spanningRead is such a read, until it is answered or becomes a transaction.
+// spanningRead is such a read, or a later read of its session and keys, until it is answered or repeated.
 type spanningRead struct {
 	task
 	session     Session
 	parts       []command.Operation
 	partIndexes []uint16
-	// isOvertaken means that a later operation of the session on its keys has started.
-	isOvertaken           bool
-	hasFailed, isFinished bool
+	// predecessors are the session's latest earlier reads on its keys. successors is the inverse relation.
+	predecessors, successors []*spanningRead
+	replies                  []Reply
+	// isOvertaken means that a later operation on its keys started before the cluster was known to have transactions.
+	isOvertaken            bool
+	hasChanged, isFinished bool
 }
 
 // recordTransactions tells all peers that the cluster has transactions on several slots.
@@ -49,15 +51,7 @@ func (c *core) startSpanningRead(read *spanningRead) {
 		c.holdTask(read.session, &read.task)
 		return
 	}
-	reads := c.spanningReads[read.session]
-	if reads == nil {
-		reads = make(map[order.KeyHash]*spanningRead, len(read.operation.Keys))
-		c.spanningReads[read.session] = reads
-	}
-	for _, key := range read.operation.Keys {
-		reads[key] = read
-	}
-	if c.hasTransactions {
+	if c.registerRead(read); c.hasTransactions {
 		c.startWatches(read)
 	} else {
 		c.startReadParts(read, command.UnwatchedPart)
@@ -86,10 +80,8 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply Reply) {
 			if replies[index], pendingCount = reply, pendingCount-1; resp.Type(reply.Data[0]) == resp.TypeError {
 				c.failSpanningRead(read, reply)
-			} else if pendingCount == 0 && !read.hasFailed && c.removeSpanningRead(read) {
-				for index, done := range newPartCallbacks(len(replies), read.partIndexes, read.requester.done) {
-					c.sendReply(requester{done: done}, replies[index])
-				}
+			} else if pendingCount == 0 {
+				c.completeRead(read, replies...)
 			}
 		}))
 	}
@@ -97,59 +89,12 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 
 func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
 	hasChanged := bytes.Equal(reply.Data, ReplyChanged.Data)
-	if read.hasFailed = true; hasChanged {
+	if hasChanged {
 		c.recordTransactions()
 	}
 	if hasChanged && !read.isOvertaken {
-		c.deferredSteps = append(c.deferredSteps, func() { c.convertToTransaction(read) })
-	} else if c.removeSpanningRead(read) {
-		c.sendReply(read.requester, reply)
-	}
-}
-
-func (c *core) convertToTransaction(read *spanningRead) {
-	if c.removeSpanningRead(read) {
-		read.operation.IsMultiSlot = true
-		c.routeMultiSlotTask(read.session, &read.task)
-	}
-}
-
-// removeSpanningRead returns false if read was finished before.
-func (c *core) removeSpanningRead(read *spanningRead) bool {
-	if read.isFinished {
-		return false
-	}
-	reads := c.spanningReads[read.session]
-	for _, key := range read.operation.Keys {
-		if reads[key] == read {
-			delete(reads, key)
-		}
-	}
-	if read.isFinished = true; len(reads) == 0 {
-		delete(c.spanningReads, read.session)
-	}
-	return true
-}
-
-// orderEarlierReads precedes the start of t, after which no earlier read of its session and keys can be repeated in order.
-// So in a cluster with transactions, each of those becomes one now.
-func (c *core) orderEarlierReads(session Session, t *task) {
-	orderRead := func(read *spanningRead) {
-		if read != nil && read.index < t.index && c.hasTransactions && !read.isOvertaken {
-			c.convertToTransaction(read)
-		} else if read != nil && read.index < t.index {
-			read.isOvertaken = true
-		}
-	}
-	reads := c.spanningReads[session]
-	for index := 0; index < len(t.operation.Keys) && len(reads) > 0; index++ {
-		orderRead(reads[t.operation.Keys[index]])
-	}
-	if t.operation.HasScript {
-		for key, read := range reads {
-			if orderRead(read); read.isOvertaken {
-				delete(reads, key)
-			}
-		}
+		read.hasChanged, c.deferredSteps = true, append(c.deferredSteps, func() { c.repeatConnectedReads(read) })
+	} else {
+		c.completeRead(read, reply)
 	}
 }

@@ -148,3 +148,29 @@ func TestReadOfSeveralPartitionsIsNeverRepeatedAfterALaterCommand(t *testing.T) 
 		s.expectSent("0:b?", "1:a?", "[0:b]", "[1:a]", sent)
 	}
 }
+
+func TestLaterReadsAreRepeatedWithAReadOfSeveralPartitions(t *testing.T) {
+	for _, hasChanged := range []bool{false, true} {
+		s := newSlotScript(t)
+		s.recordTransactions()
+		s.submitLines("EXISTS a b", "STRLEN a", "EXISTS b d")
+		s.expectSent("0:b?", "1:a?", "1:a", "0:b?", "1:d?")
+		for index := range s.sent {
+			s.answerSent(index, ":1\r\n")
+		}
+		s.expectSent("0:b", "1:a", "0:b", "1:d")
+		for index := 6; index < len(s.sent); index++ {
+			s.answerSent(index, ":1\r\n")
+		}
+		if hasChanged {
+			s.sent[5].done(NewExecutedReply(ReplyChanged.Data))
+			s.expectSent("[0:b]", "[1:a]", "1:a", "[0:b]", "[1:d]")
+			continue
+		}
+		s.answerSent(5, ":1\r\n")
+		s.expectSent()
+		s.expectReply("STRLEN a", ":1")
+		s.expectReply("EXISTS b d", ":2")
+		s.expectIdle()
+	}
+}

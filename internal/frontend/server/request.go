@@ -40,7 +40,7 @@ type request struct {
 	isComplete    bool
 	reply         []byte
 	bufferedBytes int
-	// extraPartCount is how many more operations in flight such a read counts as.
+	// extraPartCount is how many more operations in flight an operation on several slots counts as.
 	extraPartCount int
 
 	// done is the Backend's callback. It survives reuse, so that a request allocates no closure.

@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
@@ -112,6 +113,9 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	for _, operation := range operations {
 		r.inFlightBytes += len(operation.Payload)
 		r.routedBytes += router.GetOperationBytes(&operation)
+		if operation.IsMultiSlot { // One pipeline on hot keys is then slowed down instead of refused.
+			r.extraPartCount += maxInFlightCount/replica.InitialPieceWindow - 1
+		}
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)
 		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {

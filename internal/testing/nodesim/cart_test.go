@@ -14,6 +14,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 )
 
 var (
@@ -35,7 +37,10 @@ func buildCart(tags []string, seat, counter string) []any {
 	return append(call, body...)
 }
 
+func buildHotCart(index int) []any { return buildCart(cartTags[:2], fmt.Sprint("seat", index), "free") }
+
 // measureLatencies sends requestCount requests in an open loop, from the sites in turn, and returns their latencies.
+// It omits those that get -OVERLOADED.
 func (c *Cluster) measureLatencies(ctx context.Context, requestCount int, interval time.Duration, buildRequest func(index int) []any) ([]time.Duration, error) {
 	var clients []*redis.Client
 	for site := range c.Sites {
@@ -49,11 +54,17 @@ func (c *Cluster) measureLatencies(ctx context.Context, requestCount int, interv
 	for index := range latencies {
 		time.Sleep(interval)
 		group.Go(func() error {
-			defer func(start time.Time) { latencies[index] = time.Since(start) }(time.Now())
-			return clients[index%len(clients)].Do(ctx, buildRequest(index)...).Err()
+			start := time.Now()
+			err := clients[index%len(clients)].Do(ctx, buildRequest(index)...).Err()
+			if redis.HasErrorPrefix(err, "OVERLOADED") {
+				return nil
+			}
+			latencies[index] = time.Since(start)
+			return err
 		})
 	}
-	return latencies, group.Wait()
+	err := group.Wait()
+	return slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency == 0 }), err
 }
 
 func summarizeLatencies(t *testing.T, name string, latencies []time.Duration) (mean, p99 time.Duration) {
@@ -61,7 +72,7 @@ func summarizeLatencies(t *testing.T, name string, latencies []time.Duration) (m
 		mean += latency / time.Duration(len(latencies))
 	}
 	p99 = slices.Sorted(slices.Values(latencies))[len(latencies)*99/100]
-	t.Logf("%s: mean %v, p99 %v", name, mean, p99)
+	t.Logf("%s: %d replies, mean %v, p99 %v", name, len(latencies), mean, p99)
 	return mean, p99
 }
 
@@ -84,6 +95,9 @@ func TestCartOverThreePartitionsTakesOneRoundTrip(t *testing.T) {
 			measure(&carts, "cart", cartTags)
 			return group.Wait()
 		}})
+		if len(single)+len(carts) < 2*requestCount {
+			t.Fatal("a request was refused")
+		}
 		singleMean, singleP99 := summarizeLatencies(t, "one slot", single)
 		if mean, p99 := summarizeLatencies(t, "three partitions", carts); mean > singleMean+5*time.Millisecond || p99 > singleP99+10*time.Millisecond {
 			t.Error("expected a cart within 5 ms of a write on one slot on average, and within 10 ms at p99")
@@ -96,13 +110,34 @@ func TestCartsOnHotCountersOfTwoPartitionsFormNoQueue(t *testing.T) {
 		var latencies []time.Duration
 		runScenario(t, Scenario{Seed: seed, Workload: newBookingLoad(t, 4*time.Second), NodesPerSite: *cartNodesPerSite, InjectFaults: func(ctx context.Context, c *Cluster) (err error) {
 			c.SleepUntil(time.Second)
-			latencies, err = c.measureLatencies(ctx, 2**hotCartRate, time.Second/time.Duration(*hotCartRate), func(index int) []any {
-				return buildCart(cartTags[:2], fmt.Sprint("seat", index), "free")
-			})
+			latencies, err = c.measureLatencies(ctx, 2**hotCartRate, time.Second/time.Duration(*hotCartRate), buildHotCart)
 			return err
 		}})
-		if _, p99 := summarizeLatencies(t, "hot carts", latencies); p99 > 300*time.Millisecond {
-			t.Error("expected a p99 of at most 300 ms")
+		if _, p99 := summarizeLatencies(t, "hot carts", latencies); p99 > 300*time.Millisecond || len(latencies) < 2**hotCartRate {
+			t.Error("expected no refusal, and a p99 of at most 300 ms")
+		}
+	})
+}
+
+// The slow links inside the sites limit the counters to about 650 carts a second.
+func TestCartsBeyondTheCapacityOfHotCountersAreOnlyRefused(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const rate, seconds, hopDelay = 1500, 4, 1500 * time.Microsecond
+		var executedCount int
+		runScenario(t, Scenario{Seed: seed, Workload: keepFirstSites(newBookingLoad(t, 6*time.Second), 3), NodesPerSite: 2, InjectFaults: func(ctx context.Context, c *Cluster) error {
+			for _, site := range c.Sites {
+				for index, m := range site {
+					c.network.ChangeCondition(m.address, site[1-index].address, func(link *simnet.Condition) { link.Delay = hopDelay })
+				}
+			}
+			c.SleepUntil(time.Second)
+			latencies, err := c.measureLatencies(ctx, rate*seconds, time.Second/rate, buildHotCart)
+			executedCount = len(latencies)
+			summarizeLatencies(t, "hot carts", latencies)
+			return err
+		}})
+		if expectedCount := int(seconds * time.Second / hopDelay * 2 / 3); executedCount < expectedCount {
+			t.Errorf("%d carts were executed, expected at least %d", executedCount, expectedCount)
 		}
 	})
 }

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// The pieces on one key execute one for each exchange of inputs, however idle the processors are, so admission does not notice
+// their queue. Each site therefore has a window for each key. See journal/design/transaction-routing.md.
+const (
+	// InitialPieceWindow is the number of pieces by which those in flight may exceed those that have recently executed.
+	InitialPieceWindow = 512
+	// backloggedPieceWindow replaces it while the key's queue is over maxKeyBacklog behind the frontier.
+	backloggedPieceWindow = 32
+	maxKeyBacklog         = 100 * time.Millisecond
+	// targetKeyBacklog is added to the round for the period of recent executions, and so is the backlog under overload.
+	targetKeyBacklog = suspensionDelay / 5
+)
+
+// pieceWindow belongs to a key with unanswered pieces of this site.
+type pieceWindow struct {
+	inFlightCount int
+	// executedCount decays exponentially from executedAt.
+	executedCount float64
+	executedAt    time.Duration
+}
+
+// exceedsPieceWindow reports whether a piece on keys must be refused.
+func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
+	backlogBound := order.Position{Epoch: r.positions.frontier.Epoch, Timestamp: r.positions.frontier.Timestamp.Add(-maxKeyBacklog)}
+	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+		w := r.transactions.windows[key]
+		excessCount := w.inFlightCount - int(w.executedCount)
+		if excessCount < backloggedPieceWindow {
+			return false
+		}
+		queue := r.scheduler.keys.getQueue(key)
+		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].position.IsBefore(backlogBound)
+	})
+}
+
+// enterPieceWindows counts a piece until its answer.
+func (r *Replica) enterPieceWindows(piece *Request) {
+	t, keys, done := &r.transactions, slices.Clone(piece.Keys), piece.Done
+	for _, key := range keys {
+		w := t.windows[key]
+		w.inFlightCount++
+		putEntry(&t.windows, key, w)
+	}
+	piece.Done = func(result Result) {
+		for _, key := range keys {
+			r.leavePieceWindow(key, result.Outcome == OutcomeExecuted)
+		}
+		done(result)
+	}
+}
+
+func (r *Replica) leavePieceWindow(key order.KeyHash, isExecuted bool) {
+	windows, period := r.transactions.windows, r.roundTimeout+targetKeyBacklog
+	w := windows[key]
+	if w.inFlightCount--; w.inFlightCount == 0 {
+		delete(windows, key)
+		return
+	}
+	if isExecuted {
+		w.executedCount, w.executedAt = 1+w.executedCount*float64(period)/float64(period+r.now.Monotonic-w.executedAt), r.now.Monotonic
+	}
+	windows[key] = w
+}

@@ -1,0 +1,135 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
+// after it, and repeated with it. Before any other operation on its keys starts, it is repeated at once, as a transaction.
+
+// orderAfterReads precedes the routing of t, and reports whether it has started t itself.
+func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
+	earlier, operation := c.listEarlierReads(session, t), &t.operation
+	isPlainRead := operation.Kind == command.KindRead && !operation.HasScript && !operation.IsMultiSlot && t.requester.receiveReply == nil && c.holds[session] == nil
+	if len(earlier) > 0 && c.hasTransactions && isPlainRead && c.startDependentRead(&spanningRead{task: *t, session: session, predecessors: earlier}) {
+		return true
+	}
+	for _, read := range earlier {
+		if read.isOvertaken = !c.hasTransactions; read.isOvertaken {
+			c.unregisterRead(read)
+		} else {
+			c.repeatConnectedReads(read)
+		}
+	}
+	return false
+}
+
+// listEarlierReads returns the latest unfinished read on each key that t may access.
+func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRead) {
+	addRead := func(read *spanningRead) {
+		if read != nil && read.index < t.index && (len(earlier) == 0 || earlier[len(earlier)-1] != read) {
+			earlier = append(earlier, read)
+		}
+	}
+	switch reads := c.spanningReads[session]; {
+	case len(reads) == 0, t.operation.Kind == command.KindStaleRead: // That never waits for earlier operations.
+	case t.operation.HasScript:
+		for _, read := range reads {
+			addRead(read)
+		}
+	default:
+		for _, key := range t.operation.Keys {
+			addRead(reads[key])
+		}
+	}
+	slices.SortFunc(earlier, compareReads)
+	return slices.Compact(earlier)
+}
+
+func compareReads(a, b *spanningRead) int { return cmp.Compare(a.index, b.index) }
+
+// startDependentRead returns false if the read is on several partitions, and would be held.
+func (c *core) startDependentRead(read *spanningRead) bool {
+	if read.operation.MaySpanSlots() {
+		read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
+	}
+	if len(read.parts) > 1 && !c.areOwnersKnown(read.parts) {
+		return false
+	}
+	for _, predecessor := range read.predecessors {
+		predecessor.successors = append(predecessor.successors, read)
+	}
+	if c.registerRead(read); len(read.parts) > 1 {
+		c.startWatches(read)
+	} else {
+		c.routeTask(read.session, read.deriveTask(read.operation, func(reply Reply) { c.completeRead(read, reply) }))
+	}
+	return true
+}
+
+// completeRead takes the reply of each part, or one reply for the whole read.
+func (c *core) completeRead(read *spanningRead, replies ...Reply) {
+	if read.replies != nil || read.hasChanged {
+		return
+	}
+	read.replies = replies
+	for pending := []*spanningRead{read}; len(pending) > 0; pending = pending[1:] {
+		next := pending[0]
+		if next.isFinished || next.replies == nil || slices.ContainsFunc(next.predecessors, func(p *spanningRead) bool { return !p.isFinished }) {
+			continue
+		}
+		pending = append(pending, next.successors...)
+		c.finishRead(next)
+		for index, done := range newPartCallbacks(len(next.replies), next.partIndexes, next.requester.done) {
+			c.sendReply(requester{done: done}, next.replies[index])
+		}
+	}
+}
+
+// repeatConnectedReads starts read again, and with it each unfinished read that it is ordered with.
+func (c *core) repeatConnectedReads(read *spanningRead) {
+	var connected []*spanningRead
+	for pending := []*spanningRead{read}; len(pending) > 0; pending = pending[1:] {
+		if next := pending[0]; !next.isFinished {
+			connected, pending = append(connected, next), append(append(pending, next.predecessors...), next.successors...)
+			c.finishRead(next)
+		}
+	}
+	slices.SortFunc(connected, compareReads)
+	for _, next := range connected {
+		next.operation.IsMultiSlot = len(next.parts) > 1
+		c.routeTask(next.session, &next.task)
+	}
+}
+
+func (c *core) finishRead(read *spanningRead) {
+	read.isFinished, read.predecessors, read.successors = true, nil, nil
+	c.unregisterRead(read)
+}
+
+func (c *core) registerRead(read *spanningRead) {
+	reads := c.spanningReads[read.session]
+	if reads == nil {
+		reads = make(map[order.KeyHash]*spanningRead, len(read.operation.Keys))
+		c.spanningReads[read.session] = reads
+	}
+	for _, key := range read.operation.Keys {
+		reads[key] = read
+	}
+}
+
+func (c *core) unregisterRead(read *spanningRead) {
+	reads := c.spanningReads[read.session]
+	for _, key := range read.operation.Keys {
+		if reads[key] == read {
+			delete(reads, key)
+		}
+	}
+	if len(reads) == 0 {
+		delete(c.spanningReads, read.session)
+	}
+}
