@@ -19,6 +19,7 @@ import (
 func countFileLayers(t *testing.T, s Store) int { return len(waitForMerges(t, s)) }
 
 func waitForMerges(t *testing.T, s Store) (fileLayers []*sortedrun.Layer) {
+	t.Helper()
 	g := s.(*fileStore).acquireCurrent()
 	defer g.releaseReference()
 	g.workers.Wait()
