@@ -10,8 +10,8 @@ PACKAGE_DIRECTORY ?= dist
 DEMO_PORT ?= 7300
 DEMO_SCALE ?= 0.002
 DEMO_DURATION ?= 15s
-# The number of packages that are tested at the same time: one for every 8 cores, from 1 to 4.
-TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 4 : cores / 8)))
+# The number of packages that are tested at the same time: one for every 4 cores, from 1 to 8.
+TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 32 ? 8 : cores / 4)))
 TEST_PACKAGES = $$(go list ./... | grep -v '/nodesim$$')
 
 .PHONY: build packages profile test test-all simulation mutations lint etcd-bench demo clean
