@@ -94,8 +94,18 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	if err := errors.Join(s.validateHold(hold), validateDuration(duration)); err != nil {
 		return err
 	}
-	count, available, customer := len(hold.Seats), key(s.GetAvailableKey()), key(s.GetCustomerKey(hold.Customer))
 	var t transaction
+	s.addHold(&t, hold, duration)
+	t.addCommand("TOKEN", key(s.GetAvailableKey()), hold.ID)
+	err := t.executeWithRetries(ctx, s.Client)
+	if errors.Is(err, ErrTooFewUnsold) && (len(hold.Seats) == 1 || s.isSoldOut(ctx)) {
+		err = ErrSoldOut
+	}
+	return err
+}
+
+func (s Show) addHold(t *transaction, hold Hold, duration time.Duration) {
+	count, available, customer := len(hold.Seats), key(s.GetAvailableKey()), key(s.GetCustomerKey(hold.Customer))
 	t.addCheck(ErrNotOpen, key(s.GetUnsoldKey()), "EXISTS")
 	t.addCheck(ErrTooFewUnsold, key(s.GetUnsoldKey()), "GE", count)
 	for _, seat := range hold.Seats {
@@ -103,7 +113,6 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	}
 	t.addCheck(ErrCustomerLimit, customer, "LE", s.CustomerLimit-count)
 	t.addCheck(ErrQuotaHeld, available, "GE", count)
-	t.addCommand("TOKEN", available, hold.ID)
 	t.addCommand("DECRBY", available, count)
 	t.addCommand("INCRBY", customer, count)
 	for _, seat := range hold.Seats {
@@ -113,11 +122,6 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 		t.addCommand("ONEXPIRE", seatKey, available, 1)
 		t.addCommand("ONEXPIRE", seatKey, customer, -1)
 	}
-	err := t.executeWithRetries(ctx, s.Client)
-	if errors.Is(err, ErrTooFewUnsold) && (count == 1 || s.isSoldOut(ctx)) {
-		err = ErrSoldOut
-	}
-	return err
 }
 
 // isSoldOut reports whether the unsold counter is 0, which is final. It returns false if the read fails.
@@ -139,16 +143,18 @@ func (s Show) ExtendHold(ctx context.Context, hold Hold, duration time.Duration)
 
 // ConfirmHold sells the hold's seats, or returns ErrHoldEnded. A repeat gives the same result.
 func (s Show) ConfirmHold(ctx context.Context, hold Hold) error {
-	err := s.updateHold(ctx, hold, func(t *transaction) {
-		t.addCommand("DECRBY", key(s.GetUnsoldKey()), len(hold.Seats))
-		for _, seat := range hold.Seats {
-			t.addCommand("SET", key(s.GetSeatKey(seat)), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
-		}
-	})
+	err := s.updateHold(ctx, hold, func(t *transaction) { s.addSale(t, hold) })
 	if errors.Is(err, ErrConfirmed) {
 		return nil
 	}
 	return err
+}
+
+func (s Show) addSale(t *transaction, hold Hold) {
+	t.addCommand("DECRBY", key(s.GetUnsoldKey()), len(hold.Seats))
+	for _, seat := range hold.Seats {
+		t.addCommand("SET", key(s.GetSeatKey(seat)), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
+	}
 }
 
 // ReleaseHold ends the hold, if it has not ended, or returns ErrConfirmed. A repeat gives the same result.
@@ -173,12 +179,16 @@ func (s Show) updateHold(ctx context.Context, hold Hold, addCommands func(*trans
 		return err
 	}
 	var t transaction
+	s.addOwnerChecks(&t, hold)
+	addCommands(&t)
+	return t.executeWithRetries(ctx, s.Client)
+}
+
+func (s Show) addOwnerChecks(t *transaction, hold Hold) {
 	t.addCheck(ErrConfirmed, key(s.GetSeatKey(hold.Seats[0])), "NE", soldPrefix+hold.formatOwner())
 	for _, seat := range hold.Seats {
 		t.addCheck(ErrHoldEnded, key(s.GetSeatKey(seat)), "EQ", heldPrefix+hold.formatOwner())
 	}
-	addCommands(&t)
-	return t.executeWithRetries(ctx, s.Client)
 }
 
 func (s Show) validateHold(hold Hold) error {

@@ -161,6 +161,26 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 			{0: sold, 1: sold, 2: sold, 3: sold, 4: held, 5: held, 6: held, 4999: held},
 		})
 	},
+	"a cart is held and sold as a whole": func(ctx context.Context, s testShow) {
+		other, wallet := s, "wallet:"+s.Name
+		other.Name += "/other"
+		s.requireResult(errors.Join(other.OpenSale(ctx, 8), s.Client.Set(ctx, wallet, 100, 0).Err()), nil)
+		newCart := func(seat int) booking.Cart {
+			return booking.Cart{{Show: s.Show, Hold: booking.NewHold("ann", seat, seat+1)}, {Show: other.Show, Hold: booking.NewHold("ann", seat)}}
+		}
+		other.placeHold(time.Hour, nil, "bob", 0)
+		s.requireResult(newCart(0).PlaceHolds(ctx, time.Hour), booking.ErrSeatTaken)
+		ended, paid := newCart(2), newCart(4)
+		s.requireResult(errors.Join(ended.PlaceHolds(ctx, time.Hour), paid.PlaceHolds(ctx, time.Hour), other.ReleaseHold(ctx, ended[1].Hold)), nil)
+		s.requireResult(ended.ConfirmHolds(ctx, wallet, 40), booking.ErrHoldEnded)
+		s.requireResult(paid.ConfirmHolds(ctx, wallet, 101), booking.ErrLowBalance)
+		s.requireResult(errors.Join(paid.ConfirmHolds(ctx, wallet, 40), paid.ConfirmHolds(ctx, wallet, 40)), nil)
+		s.requireCounters("[6 4 4]")
+		other.requireCounters("[7 6 1]")
+		if balance := s.Client.Get(ctx, wallet); balance.Val() != "60" {
+			s.t.Errorf("%v, expected 60", balance)
+		}
+	},
 	"a show is sold out only without unsold seats": func(ctx context.Context, s testShow) {
 		s.requireResult(s.ConfirmHold(ctx, s.placeHold(time.Hour, nil, "ann", 0, 1, 2, 3, 4, 5)), nil)
 		s.placeHold(time.Hour, booking.ErrTooFewUnsold, "bob", 6, 7, 8)
@@ -243,7 +263,7 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 }
 
 func TestRecipes(t *testing.T) {
-	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	address := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0].ClientAddress
 	var running sync.WaitGroup
 	defer running.Wait()
 	for kind, client := range map[string]redis.UniversalClient{

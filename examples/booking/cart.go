@@ -1,0 +1,71 @@
+package booking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// MaxCartShows keeps a cart within the limit on the keys of a transaction.
+const MaxCartShows = 9
+
+// ErrLowBalance refuses a payment. It had no effect.
+var ErrLowBalance = errors.New("booking: the wallet has less than the price")
+
+// CartItem is the part of a cart in one show.
+type CartItem struct {
+	Show Show
+	Hold Hold
+}
+
+// Cart has holds in distinct shows, which are placed together and sold together. It uses the client and the token of its first item.
+type Cart []CartItem
+
+// PlaceHolds places all holds of the cart, or none. If it returns ErrUnknown, call ResolveHold for the first item.
+func (c Cart) PlaceHolds(ctx context.Context, duration time.Duration) error {
+	if err := errors.Join(c.validateItems(), validateDuration(duration)); err != nil {
+		return err
+	}
+	var t transaction
+	for _, item := range c {
+		item.Show.addHold(&t, item.Hold, duration)
+	}
+	t.addCommand("TOKEN", key(c[0].Show.GetAvailableKey()), c[0].Hold.ID)
+	return t.executeWithRetries(ctx, c[0].Show.Client)
+}
+
+// ConfirmHolds takes price from the counter at walletKey and sells all seats of the cart, or does neither. A repeat pays nothing.
+// Confirm no hold of the cart in another way.
+func (c Cart) ConfirmHolds(ctx context.Context, walletKey string, price int) error {
+	if err := c.validateItems(); err != nil {
+		return err
+	}
+	var t transaction
+	for _, item := range c {
+		item.Show.addOwnerChecks(&t, item.Hold)
+		item.Show.addSale(&t, item.Hold)
+	}
+	t.addCheck(ErrLowBalance, key(walletKey), "GE", price)
+	t.addCommand("DECRBY", key(walletKey), price)
+	if err := t.executeWithRetries(ctx, c[0].Show.Client); !errors.Is(err, ErrConfirmed) {
+		return err
+	}
+	return nil
+}
+
+func (c Cart) validateItems() error {
+	if len(c) == 0 || len(c) > MaxCartShows {
+		return fmt.Errorf("booking: the cart has %d shows, expected 1 to %d", len(c), MaxCartShows)
+	}
+	for index, item := range c {
+		if slices.ContainsFunc(c[:index], func(earlier CartItem) bool { return earlier.Show.Name == item.Show.Name }) {
+			return fmt.Errorf("booking: the cart lists show %q twice", item.Show.Name)
+		}
+		if err := item.Show.validateHold(item.Hold); err != nil {
+			return err
+		}
+	}
+	return nil
+}
