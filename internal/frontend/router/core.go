@@ -86,7 +86,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			owners: listOwners(nil), holds: map[Session]*hold{}, spanningReads: map[Session]map[order.KeyHash]*spanningRead{},
-			isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
+			remoteTransactions: map[Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)

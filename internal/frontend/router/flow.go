@@ -28,11 +28,10 @@ type flow struct {
 
 	first, last, firstWaiting *request
 	// route is where the outstanding requests are.
-	route                 route
-	outstandingCount      int
-	outstandingBytes      int // of their payloads
-	returnedCount         int // of requests in stateReturned
-	outstandingPieceCount int
+	route            route
+	outstandingCount int
+	outstandingBytes int // of their payloads
+	returnedCount    int // of requests in stateReturned
 	// minDeadline is at or before the deadline of each request.
 	minDeadline time.Duration
 	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
@@ -104,7 +103,7 @@ func (c *core) advanceFlow(f *flow) {
 	if f.returnedCount > 0 && f.outstandingCount == 0 {
 		c.requeueRequests(f, 0)
 	}
-	if f.firstWaiting != nil && f.returnedCount == 0 {
+	if f.firstWaiting != nil && f.firstWaiting.transaction == nil && f.returnedCount == 0 {
 		if selected := c.selectRoute(f); f.canUseRoute(selected) {
 			f.route = selected
 			for f.firstWaiting != nil && f.firstWaiting.transaction == nil && !c.shouldWaitForLink(f) {
@@ -131,7 +130,6 @@ func (c *core) advanceFlow(f *flow) {
 		}
 	}
 	if f.firstWaiting != nil && f.firstWaiting.transaction != nil {
-		f.awaitedLink = nil
 		c.scheduleTransaction(f.firstWaiting.transaction)
 	}
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
@@ -167,9 +165,7 @@ func (f *flow) removeFromRoute(r *request) {
 		f.returnedCount--
 	}
 	if r.state == stateOutstanding {
-		if f.outstandingCount--; r.transaction != nil {
-			f.outstandingPieceCount--
-		}
+		f.outstandingCount--
 		f.outstandingBytes -= len(r.operation.Payload)
 		if f.route.link != nil {
 			delete(f.route.link.outstanding, r.number)

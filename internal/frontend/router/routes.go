@@ -44,8 +44,10 @@ func (c *core) selectRoute(f *flow) route {
 		// If the sender has another placement, passing the request on could return it there.
 		return route{local: ownSite.local}
 	}
-	if f.hasRemotePieces() && f.route.isServing(partition) { // The flow would otherwise drain between each piece and the next request.
-		return f.route
+	if len(c.remoteTransactions) > 0 {
+		if t := c.remoteTransactions[f.key.session]; t != nil && (route{link: t.remote}).isServing(partition) {
+			return route{link: t.remote}
+		}
 	}
 	c.useLink(ownSite.link)
 	if !f.isForwarded && !ownSite.isServing(partition) {

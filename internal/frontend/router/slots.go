@@ -21,6 +21,9 @@ type slotRouting struct {
 	taskCount uint64
 	// hasTransactions is set once any node is known to have started or executed a transaction on several slots.
 	hasTransactions bool
+	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
+	// requests go there too, since a flow would otherwise drain at each change of its route.
+	remoteTransactions map[Session]*transaction
 	// spanningReads has the latest unfinished read of each session and key.
 	spanningReads map[Session]map[order.KeyHash]*spanningRead
 	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.

@@ -25,6 +25,8 @@ type transaction struct {
 	isAnswered    bool
 	dispatchCount int
 	dispatchTime  time.Duration
+	// remote is valid while the transaction is in remoteTransactions.
+	remote *link
 }
 
 // routeMultiSlotTask starts t as one request if one partition owns its slots, and otherwise as a transaction.
@@ -94,6 +96,9 @@ func (c *core) receivePieceReply(t *transaction, reply Reply) {
 
 func (c *core) removePiece(r *request) {
 	r.transaction.pieces[slices.Index(r.transaction.pieces, r)] = nil
+	if c.remoteTransactions[r.transaction.session] == r.transaction {
+		delete(c.remoteTransactions, r.transaction.session)
+	}
 	c.scheduleTransaction(r.transaction)
 }
 
@@ -154,6 +159,7 @@ func (c *core) dispatchTransaction(t *transaction) {
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
 		c.refusePieces(t, ReplyNoQuorum)
 	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(getRoute(r)) }):
+	case remote != nil && c.waitForBudget(t, remote):
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
 		c.refusePieces(t, ReplyOverloaded)
 	default:
@@ -161,12 +167,22 @@ func (c *core) dispatchTransaction(t *transaction) {
 		participation := &command.Participation{TransactionID: rand.Uint64() | 1, Partitions: t.pieces[0].operation.Participation.Partitions}
 		for _, r := range t.pieces {
 			r.flow.route, r.operation.Participation = getRoute(r), participation
-			r.flow.outstandingPieceCount++
 			c.dispatchRequest(r)
 			r.flow.advanceFirstWaiting()
 			c.advanceFlow(r.flow)
 		}
 	}
+}
+
+// waitForBudget reports whether one of the flows of t now waits for a budget on remote.
+func (c *core) waitForBudget(t *transaction, remote *link) bool {
+	for _, r := range t.pieces {
+		if r.flow.route = (route{link: remote}); c.shouldWaitForLink(r.flow) {
+			c.waitForLink(remote, r.flow)
+			return true
+		}
+	}
+	return false
 }
 
 // selectSite returns the link to a site that serves all participants, or nil for this site.
@@ -184,21 +200,18 @@ func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
 			isServedHere = false
 		}
 	}
-	if isServedHere {
-		return nil, !isOpening
-	}
 	servesAll := func(l *link) bool {
 		return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !route{link: l}.isServing(r.flow.key.partition) })
 	}
-	for _, r := range t.pieces { // Another link would make the flow drain.
-		if f := r.flow; f.hasRemotePieces() && servesAll(f.route.link) {
-			return f.route.link, true
-		}
+	if earlier := c.remoteTransactions[t.session]; earlier != nil && servesAll(earlier.remote) {
+		remote = earlier.remote
+	} else if isServedHere {
+		return nil, !isOpening
+	} else if index := slices.IndexFunc(c.remoteLinks, servesAll); index >= 0 {
+		remote = c.remoteLinks[index]
 	}
-	if index := slices.IndexFunc(c.remoteLinks, servesAll); index >= 0 {
-		return c.remoteLinks[index], true
+	if remote != nil && !isServedHere {
+		t.remote, c.remoteTransactions[t.session] = remote, t
 	}
-	return nil, false
+	return remote, remote != nil
 }
-
-func (f *flow) hasRemotePieces() bool { return f.outstandingPieceCount > 0 && f.route.isRemote() }

@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	cartNodesPerSite = flag.Int("cart-nodes-per-site", 3, "nodes of each site in the measurements of carts")
-	hotCartRate      = flag.Int("hot-cart-rate", 2000, "carts a second on shared counters")
+	cartNodesPerSite = flag.Int("cart-nodes-per-site", 3, "nodes of each site in the measurements of carts; needs -in-process")
+	hotCartRate      = flag.Int("hot-cart-rate", 2000, "carts a second on shared counters; needs -in-process")
 )
 
 // cartTags are in different partitions of three, and of five.
@@ -139,6 +139,28 @@ func TestCartsBeyondTheCapacityOfHotCountersAreOnlyRefused(t *testing.T) {
 		if expectedCount := int(seconds * time.Second / hopDelay * 2 / 3); executedCount < expectedCount {
 			t.Errorf("%d carts were executed, expected at least %d", executedCount, expectedCount)
 		}
+	})
+}
+
+// Only every third cart needs the stopped node.
+func TestMixedPipelineTakesOneFallbackRouteWhileANodeIsDown(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		runScenario(t, Scenario{Seed: seed, Workload: keepFirstSites(newBookingLoad(t, 4*time.Second), 3), NodesPerSite: 3, ProbeSite: 1, InjectFaults: func(ctx context.Context, c *Cluster) error {
+			c.Sites[0][1].Kill()
+			defer c.Sites[0][1].Start()
+			c.SleepUntil(time.Second)
+			client := c.newSiteClient(0)
+			defer func() { _ = client.Close() }()
+			pipeline := client.Pipeline()
+			for index := range 90 {
+				pipeline.Do(ctx, buildCart(cartTags[:1+index%3], fmt.Sprint("seat", index), "free")...)
+			}
+			_, err := pipeline.Exec(ctx)
+			if duration := c.GetOffset() - time.Second; err == nil && duration > time.Second {
+				return fmt.Errorf("the pipeline took %v, expected at most 1s", duration)
+			}
+			return err
+		}})
 	})
 }
 
