@@ -20,6 +20,7 @@ type operationGroup struct {
 func (p *Partition) addToGroup(admitted *submission) {
 	g, operation := &p.group, &admitted.operation
 	cacheline.PrefetchSlice(operation.Keys)
+	cacheline.PrefetchSlice(operation.Claims)
 	g.admitted = append(g.admitted, *admitted)
 	isCostly := false
 	if admitted.needsDryRun() {

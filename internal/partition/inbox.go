@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 const (
@@ -87,6 +88,7 @@ func (i *inbox) addSubmission(submitted submission) bool {
 	hasCapacity := len(i.queued.submissions) < maxQueuedSubmissions
 	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
+		cacheline.PrefetchSlice(i.queued.submissions[len(i.queued.submissions):cap(i.queued.submissions)]) // for the next call
 	} else {
 		i.queued.hasOverflowed = true
 	}
