@@ -4,8 +4,8 @@ import "math"
 
 // No local client waits for most proposals. In a burst the others execute first, in short batches. That affects only latency.
 
-// minBatchQuota exceeds MinOffloadedCost.
-const minBatchQuota = 128
+// minBatchQuota small proposals take about 0.4 ms. See journal/design/peak-throughput.md.
+const minBatchQuota = 64
 
 // isAwaited reports whether p has a local request, or shares a key with another pending proposal.
 func (p *proposal) isAwaited() bool { return p.request != nil || len(p.keyStates) > 0 || p.isPiece }
