@@ -46,6 +46,8 @@ type scheduler struct {
 
 	// expectedWork is the sum of the expected durations of the runnable and running fibers.
 	expectedWork time.Duration
+	// dedicatedCount is the number of workers in runDedicatedLocked. runningCount and expectedWork omit their fibers.
+	dedicatedCount int
 
 	requestTime                                                   time.Duration // of the last wake-up of a worker
 	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
@@ -77,6 +79,7 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	}
 	if !f.isSuspended {
 		f.isResumed.Store(true)
+		f.wakeDedicatedWorker()
 		return
 	}
 	f.isSuspended = false
@@ -163,7 +166,9 @@ func (s *scheduler) runNextLocked(pool *coroutinePool) {
 	f.runEndTime = s.now
 	s.expectedWork -= f.expectedDuration
 	f.expectedDuration = min(max(f.busyDuration, f.expectedDuration/2, f.excessDuration-saturationDuration+workPerWorker), workPerWorker)
-	s.runningCount--
+	if s.runningCount--; isAlive && s.canDedicateWorkerLocked(f) {
+		awaited, isAlive = s.runDedicatedLocked(f, awaited, pool)
+	}
 	if !isAlive {
 		return
 	}
