@@ -8,8 +8,6 @@ import (
 type schedulingState struct {
 	// isResumed is set by Resume, and cleared before the fiber runs.
 	isResumed atomic.Bool
-	// workerFutex is 1 while a dedicated worker waits for isResumed.
-	workerFutex atomic.Uint32
 	// simulated is nil in a server.
 	simulated *SimulatedThread
 
@@ -52,7 +50,7 @@ func (f *Fiber) Start(body func()) {
 
 // Resume ends the fiber's current suspension, or else its next one. It never blocks.
 func (f *Fiber) Resume() {
-	if f.isResumed.Swap(true) || f.wakeDedicatedWorker() {
+	if f.isResumed.Swap(true) {
 		return
 	}
 	if f.simulated != nil {

@@ -49,9 +49,6 @@ const maxPrioritizedDelay = 2 * time.Millisecond
 // saturationDuration is the excessDuration of a saturated fiber, and the queue delay of saturated workers.
 const saturationDuration = 2 * maxPrioritizedDelay
 
-// maxExcessDuration is the longest idle time after which a fiber still has an excessDuration.
-const maxExcessDuration = 2 * saturationDuration
-
 // runQueue holds the runnable fibers. It is first in, first out, except for urgent, delayed prioritized and backlogged ones.
 type runQueue struct {
 	urgent, prioritized, ordinary, backlogged fiberList
@@ -114,7 +111,7 @@ func (q *runQueue) popFiber() *Fiber {
 }
 
 func (q *runQueue) recordRun(f *Fiber, duration time.Duration) {
-	f.excessDuration = min(f.excessDuration+duration, maxExcessDuration)
+	f.excessDuration = min(f.excessDuration+duration, 2*saturationDuration)
 	if f.busyDuration += duration; f.isOrdinary() {
 		q.ordinaryWork += duration
 		if f.isBacklogged {

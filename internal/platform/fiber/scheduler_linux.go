@@ -46,8 +46,6 @@ type scheduler struct {
 
 	// expectedWork is the sum of the expected durations of the runnable and running fibers.
 	expectedWork time.Duration
-	// dedicatedCount is the number of workers in runDedicatedLocked. runningCount and expectedWork omit their fibers.
-	dedicatedCount int
 
 	requestTime                                                   time.Duration // of the last wake-up of a worker
 	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
@@ -79,7 +77,6 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	}
 	if !f.isSuspended {
 		f.isResumed.Store(true)
-		f.wakeDedicatedWorker()
 		return
 	}
 	f.isSuspended = false
@@ -166,9 +163,7 @@ func (s *scheduler) runNextLocked(pool *coroutinePool) {
 	f.runEndTime = s.now
 	s.expectedWork -= f.expectedDuration
 	f.expectedDuration = min(max(f.busyDuration, f.expectedDuration/2, f.excessDuration-saturationDuration+workPerWorker), workPerWorker)
-	if s.runningCount--; isAlive && s.canDedicateWorkerLocked(f) {
-		awaited, isAlive = s.runDedicatedLocked(f, awaited, pool)
-	}
+	s.runningCount--
 	if !isAlive {
 		return
 	}

@@ -37,7 +37,7 @@ func (s *scheduler) runWatchdog() {
 		requireSuccess(err)
 		s.mutex.Lock()
 		if !s.isPolling {
-			s.targetWorkerCount = max(s.maxBusyWorkerCount, s.runningCount+s.dedicatedCount+1)
+			s.targetWorkerCount = max(s.maxBusyWorkerCount, s.runningCount+1)
 			s.addWorkerLocked()
 		}
 		s.mutex.Unlock()
