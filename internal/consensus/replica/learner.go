@@ -108,6 +108,9 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
+	if r.isCatchingUp() && r.learner.lag.aheadSites != 0 { // Its backlog explains its stalls and the queues of its links.
+		return false, false
+	}
 	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
@@ -115,7 +118,7 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	isLagging := r.isVoter(latest) && (r.learner.lag.aheadSites&voters).Count() >= r.getMajority()
 	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
 	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
-	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay) && !r.isCatchingUp()
+	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&
 		slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
