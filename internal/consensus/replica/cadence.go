@@ -166,7 +166,7 @@ func (r *Replica) planMessage(site knowledge.Site) (budget int, isDue bool) {
 	p := &r.peers[site]
 	silence, hasBallots := r.now.Monotonic-p.sentAt, len(p.outbox) > 0
 	hasSlack := !r.isVoteDue(site) && silence < min(r.cadence.activeIntervals[site], r.cadence.getRequestInterval(site))
-	if !hasBallots && !p.hasUnsentData && (hasSlack || silence < p.getMinMessageInterval()) {
+	if !hasBallots && !p.hasUnsentData && (hasSlack || silence < p.getMinMessageInterval(&r.limits)) {
 		return 0, false
 	}
 	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.

@@ -344,7 +344,7 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		h.number, h.resendRequest, h.rejectedBoot, h.rejectedEpoch = p.sentNumber, p.resendRequest, p.rejectedBoot, p.rejectedEpoch
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
 		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
-		h.nextMessageDelay = max(r.cadence.activeIntervals[site], p.getMinMessageInterval()) + r.cadence.activeFlushInterval
+		h.nextMessageDelay = max(r.cadence.activeIntervals[site], p.getMinMessageInterval(&r.limits)) + r.cadence.activeFlushInterval
 		h.hasFrequentLoss = p.retransmissions.hasFrequentLoss(r.now.Monotonic)
 		for index := range h.progressReports {
 			h.progressReports[index].sources = r.selectSources(r.epochs.getEpoch(h.progressReports[index].epoch), site)

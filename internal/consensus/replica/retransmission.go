@@ -21,8 +21,8 @@ const (
 	minDetectedRoundTrip = 25 * time.Millisecond
 	// Retransmissions fill a leaky bucket that holds maxRecentCount, and loses one in recentRoundTrips.
 	recentRoundTrips, maxRecentCount = 30, 3
-	// frequentLossInterval is the least time between two messages on such a link.
-	frequentLossInterval = 8 * time.Millisecond
+	// Such a link carries maxMessagesPerRoundTrip, so a loss of 1% stalls it for about a sixth of the time.
+	maxMessagesPerRoundTrip = 16
 )
 
 // retransmissionDetector recognizes a lost packet on the link from a peer: a message is about a round trip late, although
@@ -54,9 +54,9 @@ func (d *retransmissionDetector) hasFrequentLoss(now time.Duration) bool {
 }
 
 // getMinMessageInterval does not apply to ballots, or to a backlog.
-func (p *peer) getMinMessageInterval() time.Duration {
+func (p *peer) getMinMessageInterval(limits *Limits) time.Duration {
 	if p.header.hasFrequentLoss {
-		return frequentLossInterval
+		return min(p.delay.GetRoundTrip()/maxMessagesPerRoundTrip, limits.IdleInterval)
 	}
 	return 0
 }
