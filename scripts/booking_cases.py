@@ -42,6 +42,8 @@ CASES = {
     "single-show": Case("--scale 0.4 --keys 200000", hot_overrides={"key_count": 1}, steady_local_flags=FULL_CACHE),
     "small-cache": Case("--scale 0.2 --keys 2000000 --preload", "--cache-bytes 134217728", steady_local_flags="--cache-bytes 805306368"),
     "site-returns": Case("--scale 0.2 --preload --duration 70s", fault={"at_s": 10, "kind": "kill_site", "targets": ["singapore"], "for_s": 15}),
+    "peak-outage": Case("--scale 0.4 --keys 200000 --history-limit 100000 --duration 41s",
+                        fault={"at_s": 6, "kind": "kill_site", "targets": ["singapore"], "for_s": 15}),
     "sale-opens": Case("--scale 0.2 --keys 200000 --duration 14s", fault={"at_s": 0, "kind": "change_load", "factor": 0.05, "for_s": 10}),
     "stutter": Case("--scale 0.02 --keys 50000 --duration 31s --warmup 11s",
                     fault={"at_s": 1, "kind": "stutter", "targets": ["singapore"], "pause_s": 0.2, "period_s": 1}),

@@ -36,12 +36,13 @@ In the simulator, the slowest command after the leader's crash at 600 ms fell fr
 | --- | --- | --- | --- |
 | A crash under `auto` or `leader` | 0 | 0 | 0 |
 | Under `leaderless` | 0 | 0 | 3, one command each |
-| With 1% loss, under `auto` | 0 | 0 | 3 |
-| Under `leader` | 0 | 4 | 2 |
-| Under `leaderless` | 0 | 8 | 8 |
-| The onset of 1% loss, under `auto` | 0 | 0 | 4 |
+| With 1% loss, under `auto` | 0 | 0 | 0 |
+| Under `leader` | 0 | 4 | 1 |
+| Under `leaderless` | 0 | 3 | 8 |
+| The onset of 1% loss, under `auto` | 0 | 0 | 3 |
 
-The rows with loss are from a version that also sealed a split vote at once. That started an epoch at the onset of loss, and gained nothing without loss, so it was removed.
+The rows with loss include [fewer packets on lossy links](../design/packet-loss.md). With messages 8 ms apart instead of 25, the third row had 3 at 600 ms.
+Sealing a split vote at once, too, started an epoch at the onset of loss and gained nothing, so it was removed.
 
-Without a timeout, the rows with loss take up to 3.3 s under `auto` and 5.3 s under `leaderless`. No timeout within the promised 4 s covers the latter.
-`TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere` is an ordinary test now. The seeds of the tests with loss happen to pass, but others fail, so those remain known issues.
+Without any timeout, and before these changes, `leaderless` with loss took up to 5.3 s. No timeout within the promised 4 s covers that.
+The two tests above are ordinary ones now. `TestSealDuringLossOnLongLinksFailsNoCommandElsewhere` covers what remains.

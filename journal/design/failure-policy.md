@@ -71,3 +71,11 @@ still slow on such links, since the majority is lost and regained during its bal
 With one switch time for all sites, a site with a short floor waited for the farthest site's end of stream, and a switch added 44 ms
 to a hot write on atlantic7. Each site now applies its timestamp offset to the switch time, so the end of a stream arrives when a
 close would.
+
+## A blocked proposal is no reason to seal
+
+With two crashes on ring7, 1 of 14 seeds of the node simulator had a write of 609 ms. The first detection found the stable position below the frontier, and sealed.
+But that proposal only waited for votes that were under way. The short timeout now needs a proposal on which every survivor has voted, and which those votes can neither commit nor exclude.
+The slowest write of 35 seeds then took 323 to 364 ms, with no seal, and the test's limit fell from 900 to 400 ms.
+
+Two sites that are cut off, instead of killed, can leave a true split vote. That took 555 ms, so its test has a limit of 600 ms.

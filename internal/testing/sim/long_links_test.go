@@ -99,11 +99,21 @@ func checkOtherSitesDuringCrash(t *testing.T, c *Cluster, site knowledge.Site) e
 	return checkAcknowledgements(t, c, excludeSite(slices.Concat(earlierWrites, earlierReads, writes, reads), site))
 }
 
-func TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+func startWithLossOnLongLinks(t *testing.T, preset string) *Cluster {
+	t.Helper()
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	c := startPresetOnEquidistantSites(t, synthesis.Auto, 5, 600*time.Millisecond, 1)
+	c := startPresetOnEquidistantSites(t, preset, 5, 600*time.Millisecond, 1)
 	submitWritesWithLoss(t, c, 5*time.Second)
+	return c
+}
+
+func TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	testutil.RequireNoError(t, checkOtherSitesDuringCrash(t, startWithLossOnLongLinks(t, synthesis.Auto), 0))
+}
+
+func TestSealDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	c := startWithLossOnLongLinks(t, synthesis.Leaderless)
 	knownissue.ExpectIntermittentFailure(t, func() error { return checkOtherSitesDuringCrash(t, c, 0) })
 }
 
