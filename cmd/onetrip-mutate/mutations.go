@@ -9,6 +9,7 @@ var mutations = slices.Concat(
 	largeValueMutations,
 	collectionRowMutations,
 	transferMutations,
+	cutMutations,
 	upgradeMutations,
 	clientMutations,
 	collectionCommandMutations,

@@ -85,6 +85,8 @@ type RowRead struct {
 	// Survivor, unless nil, is read without a quorum. Otherwise the snapshot has every write that was
 	// acknowledged before the request.
 	Survivor *ReplicaName `json:"survivor,omitempty"`
+	// Snapshot, unless nil, is read instead of a current one.
+	Snapshot *CutSnapshot `json:"snapshot,omitempty"`
 	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix. The pages of a collection then directly precede its record.
 	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
 	Prefix     []byte `json:"prefix,omitempty"`
@@ -155,6 +157,9 @@ type DataServer interface {
 	GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error)
 	// RaiseRestorePhase settles every partition at phase, or at the highest phase of any, and returns that.
 	RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error)
+	// CreateCut pins one consistent cut at all replicas, for CutLeaseDuration.
+	CreateCut(ctx context.Context, _ struct{}) (PinnedCut, error)
+	UpdateCutLease(ctx context.Context, lease CutLease) (struct{}, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
 	// WriteRows stores a row stream, and writes a RowWriteResult to output.
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
@@ -197,6 +202,8 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("POST /data/init", AccessAdmin, server.InitializeForRestore),
 		NewJSONRoute("GET /data/restore-phase", AccessAdmin, server.GetRestorePhase),
 		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
+		NewJSONRoute("POST /data/cut", AccessAdmin, server.CreateCut),
+		NewJSONRoute("POST /data/cut-lease", AccessAdmin, server.UpdateCutLease),
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
 	}

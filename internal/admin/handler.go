@@ -30,6 +30,7 @@ var errorStatuses = map[error]int{
 	ErrUnauthenticated: http.StatusUnauthorized,
 	ErrForbidden:       http.StatusForbidden,
 	ErrInitialized:     http.StatusConflict,
+	ErrCutLost:         http.StatusGone,
 	ErrUnavailable:     http.StatusServiceUnavailable,
 }
 

@@ -18,17 +18,18 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
-// CreateBackup writes a backup to directory, which must be absent or empty. The backup has every write
-// that was acknowledged before this call. After an error it removes its files.
+// CreateBackup writes a backup to directory, which must be absent or empty. The backup is one consistent cut
+// with every write that was acknowledged before this call. After an error it removes its files.
 func CreateBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
 	if err := checkOutputDirectory(directory); err != nil {
 		return nil, err
 	}
-	d, keyCount, err := prepareDownload(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	return writeBackup(ctx, d, directory, keyCount, false)
+	var manifest *Manifest
+	err := downloadCut(ctx, options, func(d download) (err error) {
+		manifest, err = writeBackup(ctx, d, directory, d.cut.KeyCount, false)
+		return err
+	})
+	return manifest, err
 }
 
 func checkOutputDirectory(directory string) error {
@@ -45,6 +46,9 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 	}
 	target := d.cluster.target
 	b := &backup{directory: directory, manifest: Manifest{Version: backupVersion, Cluster: target.Name, StartTime: target.Time.UTC(), IsSalvage: isSalvage}}
+	if d.cut != nil {
+		b.manifest.Cut = &d.cut.Cut
+	}
 	d.createFile, d.usePart, d.bar = b.createFile, b.addFile, progress.StartBar(d.cluster.Progress, "backup", keyCount, "keys")
 	err := d.readSegments(ctx)
 	if err == nil {
@@ -57,28 +61,6 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 		return nil, err
 	}
 	return &b.manifest, nil
-}
-
-// prepareDownload returns a download that fails if it overlaps a restore or an accept-time, and the number of keys.
-func prepareDownload(ctx context.Context, options Options) (_ download, keyCount int64, _ error) {
-	c, err := connectCluster(ctx, options)
-	if err != nil {
-		return download{}, 0, err
-	}
-	initialPhase, err := c.checkNoRestore(ctx)
-	if err == nil {
-		keyCount, err = c.countKeys(ctx)
-	}
-	return download{cluster: c, openStream: readFromCluster, checkResult: func(ctx context.Context) error {
-		phase, err := c.checkNoRestore(ctx)
-		if err == nil && phase != initialPhase {
-			return errors.New("a restore into this cluster ran meanwhile; repeat the command")
-		}
-		if err != nil {
-			return err
-		}
-		return c.checkNoAcceptance(ctx)
-	}}, keyCount, err
 }
 
 // checkNoAcceptance fails if a step has been accepted since target was read, since the parts would have deadlines on different clocks.

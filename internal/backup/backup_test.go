@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,12 +80,7 @@ func (l *accountLoad) getBalances(t *testing.T) (balances []int64) {
 
 func checkAccounts(t *testing.T, lines []string, minimumBalances []int64) {
 	t.Helper()
-	values := map[string]int64{}
-	for _, line := range lines {
-		key, err := parseLine([]byte(line))
-		testutil.RequireNoError(t, err)
-		values[string(key.Name)], _ = strconv.ParseInt(string(key.Value), 10, 64)
-	}
+	values := parseIntegerValues(t, lines)
 	for account, minimum := range minimumBalances {
 		if creditKey, debitKey := getAccountKeys(account); values[creditKey] < minimum || values[creditKey] != -values[debitKey] {
 			t.Errorf("account %d has credit %d and debit %d; %d was acknowledged before", account, values[creditKey], values[debitKey], minimum)

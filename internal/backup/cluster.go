@@ -121,7 +121,7 @@ func (c *cluster) retryRequest(ctx context.Context, attempt attemptFunc) error {
 		err := runAttempt(ctx, client, attempt)
 		_, isLocal := errors.AsType[localError](err)
 		switch {
-		case err == nil || isLocal || errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated):
+		case err == nil || isLocal || errors.Is(err, admin.ErrCutLost) || errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated):
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

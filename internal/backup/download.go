@@ -17,17 +17,18 @@ import (
 )
 
 const (
-	// A download reads the slots in segments. A failure repeats at most one, and a replica holds a
-	// snapshot only for the time of one.
+	// A download reads the slots in segments. A failure repeats at most one.
 	segmentCount = 64
 	segmentSlots = slotmap.SlotCount / segmentCount
-	// maxConcurrentSegments hides the wide-area round trip that precedes each read.
+	// maxConcurrentSegments hides the round trips that precede each read.
 	maxConcurrentSegments = 16
 )
 
 // download reads every slot into parts, each as of one instant after the download began.
 type download struct {
-	cluster    *cluster
+	cluster *cluster
+	// cut, unless nil, is the state that all parts are read from.
+	cut        *admin.PinnedCut
 	read       admin.RowRead
 	bar        *progress.Bar
 	openStream func(context.Context, admin.Client, admin.RowRead) (io.ReadCloser, error)
@@ -37,6 +38,8 @@ type download struct {
 	createFile func(firstSlot uint16) (*os.File, error)
 	// usePart is called concurrently, with the file of a complete and checked part. The file is closed afterwards.
 	usePart func(part, *os.File) error
+	// keepsFilesOpen leaves the closing of the files to the caller.
+	keepsFilesOpen bool
 	// checkResult, unless nil, follows the last part.
 	checkResult func(context.Context) error
 }
@@ -77,7 +80,13 @@ func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot u
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = cmp.Or(err, file.Close()) }()
+	if !d.keepsFilesOpen {
+		defer func() { err = cmp.Or(err, file.Close()) }()
+	}
+	if d.cut != nil {
+		read.Snapshot, lastSlot = d.cut.FindSnapshot(read.FirstSlot)
+		read.LastSlot = min(read.LastSlot, lastSlot)
+	}
 	var received part
 	err = d.cluster.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) error {
 		d.bar.AddDone(-received.KeyCount)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -21,8 +23,8 @@ const (
 	lineEnd          = "}\n"
 )
 
-// export turns parts into lines. A part goes to a temporary file first, so that a failed read can be
-// repeated before any of its lines is out, and a slow consumer holds no snapshot open.
+// export turns parts into lines. All parts go to temporary files first, so that a lost cut can be
+// replaced before any line is out, and a slow consumer holds no snapshot open.
 type export struct {
 	lineCount atomic.Int64
 	mutex     sync.Mutex // guards output and withheld
@@ -32,8 +34,8 @@ type export struct {
 	withheld []byte
 }
 
-// Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
-// instant, and returns their number.
+// Export writes the keys that start with prefix to output as JSON Lines, from one consistent
+// cut, and returns their number.
 func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (lineCount int64, err error) {
 	e := &export{output: output}
 	unlockFile, err := lockFile(ctx, output)
@@ -46,25 +48,82 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 	if err != nil {
 		return 0, err
 	}
-	d, keyCount, err := prepareDownload(ctx, options)
-	if err != nil {
-		return 0, err
-	}
 	restoreFlags, err := suspendAppendMode(output)
 	if err != nil {
 		return 0, err
 	}
 	defer restoreFlags()
+	var files partFiles
+	defer files.closeFiles()
+	err = downloadCut(ctx, options, func(d download) error { return files.downloadKeys(ctx, d, prefix) })
+	if err == nil {
+		err = e.writeParts(ctx, &files, options.Progress)
+	}
+	if err == nil {
+		_, err = output.Write(e.withheld)
+	}
+	return e.lineCount.Load(), err
+}
+
+// partFiles has the temporary files of one download.
+type partFiles struct {
+	mutex    sync.Mutex
+	parts    map[*os.File]part
+	keyCount int64
+}
+
+// downloadKeys replaces the files by those of d, with the keys that start with prefix.
+func (f *partFiles) downloadKeys(ctx context.Context, d download, prefix []byte) error {
+	f.closeFiles()
+	f.parts, f.keyCount = map[*os.File]part{}, 0
+	keyCount := d.cut.KeyCount
 	if len(prefix) > 0 {
 		keyCount = 0
 	}
-	d.read, d.createFile, d.usePart = admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createTemporaryFile, e.writePart
-	d.bar = progress.StartBar(options.Progress, "export", keyCount, "keys")
-	if err = d.readSegments(ctx); err == nil {
-		_, err = output.Write(e.withheld)
-	}
+	d.read, d.createFile, d.usePart, d.keepsFilesOpen = admin.RowRead{IsKeysOnly: true, Prefix: prefix}, f.createFile, f.recordPart, true
+	d.bar = progress.StartBar(d.cluster.Progress, "download", keyCount, "keys")
+	err := d.readSegments(ctx)
 	d.bar.Finish(err)
-	return e.lineCount.Load(), err
+	return err
+}
+
+func (f *partFiles) createFile(firstSlot uint16) (*os.File, error) {
+	file, err := createTemporaryFile(firstSlot)
+	if err != nil {
+		return nil, err
+	}
+	return file, f.recordPart(part{}, file)
+}
+
+func (f *partFiles) recordPart(received part, file *os.File) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.parts[file], f.keyCount = received, f.keyCount+received.KeyCount
+	return nil
+}
+
+func (f *partFiles) closeFiles() {
+	for file := range f.parts {
+		_ = file.Close() // The file has no name.
+	}
+}
+
+func (e *export) writeParts(ctx context.Context, files *partFiles, progressOutput io.Writer) error {
+	bar := progress.StartBar(progressOutput, "export", files.keyCount, "keys")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSegments)
+	for file, received := range files.parts {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			defer bar.AddDone(received.KeyCount)
+			return e.writePart(received, file)
+		})
+	}
+	err := group.Wait()
+	bar.Finish(err)
+	return err
 }
 
 // createTemporaryFile returns a file without a name, which disappears however the process ends.

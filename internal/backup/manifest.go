@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
@@ -20,8 +21,8 @@ import (
 const (
 	// manifestName is written last, so a directory without it is an incomplete backup.
 	manifestName = "manifest.json"
-	// backupVersion rises with each new format of a row, which releases 358d835 and 387382e would report as damage.
-	backupVersion       = 3
+	// backupVersion rises with each new format of a row or field of the manifest, which earlier releases would report as damage.
+	backupVersion       = 4
 	oldestBackupVersion = 2
 )
 
@@ -31,6 +32,8 @@ type Manifest struct {
 	Cluster string `json:"cluster"`
 	// StartTime precedes every snapshot of the backup.
 	StartTime time.Time `json:"start_time"`
+	// Cut is the state that the files hold. It is nil in a salvage, and in the backups of releases up to 482090b.
+	Cut *cut.Cut `json:"cut,omitempty"`
 	// IsSalvage is set if the rows were read without a quorum, or from an unfinished restore.
 	IsSalvage bool  `json:"is_salvage,omitempty"`
 	KeyCount  int64 `json:"key_count"`

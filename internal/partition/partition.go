@@ -92,6 +92,7 @@ type Partition struct {
 	// isSynced is set by the log's writer once the flush in flight is durable and sent.
 	isSynced   atomic.Bool
 	isDraining atomic.Bool
+	pins       pinTable
 
 	// Owned by the loop.
 	replica           *replica.Replica
@@ -172,6 +173,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 // Run runs the loop until ctx ends.
 func (p *Partition) Run(ctx context.Context) {
 	defer p.options.Log.SetNeededBytes(uint16(p.options.ID), 0)
+	defer p.pins.closePins()
 	go p.runPlanner(ctx)
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() { p.runSweeper(ctx) })

@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -49,11 +50,30 @@ type replicaRowRead struct {
 // useCurrentSnapshot calls use with a snapshot of a local replica, and the slots for which it has every write that
 // was acknowledged before this call.
 func (s *Server) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
-	local := s.Views.GetPartitions()[id]
-	if local == nil || !local.IsServing() {
-		return view.ErrNotServing
+	local, err := s.findServingReplica(id)
+	if err != nil {
+		return err
 	}
 	return local.UseOwnedSnapshot(ctx, use)
+}
+
+func (s *Server) findServingReplica(id placement.PartitionID) (*partition.Partition, error) {
+	local := s.Views.GetPartitions()[id]
+	if local == nil || !local.IsServing() {
+		return nil, view.ErrNotServing
+	}
+	return local, nil
+}
+
+// useRequestedSnapshot calls use with the snapshot that read selects, and the slots that may be read from it.
+func (s *Server) useRequestedSnapshot(ctx context.Context, read replicaRowRead, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+	switch {
+	case read.Survivor != nil:
+		return s.useSalvagedSnapshot(ctx, read.Partition, use)
+	case read.Snapshot != nil:
+		return s.usePinnedSnapshot(*read.Snapshot, use)
+	}
+	return s.useCurrentSnapshot(ctx, read.Partition, use)
 }
 
 func checkOwnership(owned slotmap.Table, slot uint16) error {
@@ -127,6 +147,9 @@ func (s *Server) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, e
 		}
 		return openAtReplica(read.Survivor.Partition, target)
 	}
+	if read.Snapshot != nil {
+		return s.openPinnedRows(read.Snapshot.Partition, openAtReplica)
+	}
 	return trySlotOwner(ctx, s, read.FirstSlot, func(id placement.PartitionID) (io.Reader, error) {
 		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
 	})
@@ -135,11 +158,7 @@ func (s *Server) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, e
 // sendRows writes a callResponse and, unless that is a refusal, a row stream.
 func (s *Server) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
 	var streamErr error
-	useSnapshot := s.useCurrentSnapshot
-	if read.Survivor != nil {
-		useSnapshot = s.useSalvagedSnapshot
-	}
-	refusal := useSnapshot(ctx, read.Partition, func(snapshot *statemachine.Snapshot, slots slotmap.Table) error {
+	refusal := s.useRequestedSnapshot(ctx, read, func(snapshot *statemachine.Snapshot, slots slotmap.Table) error {
 		if err := checkOwnership(slots, read.FirstSlot); err != nil {
 			return err
 		}

@@ -61,6 +61,9 @@ func New(dependencies Dependencies) *Server {
 func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodInspectSnapshot, s.inspectSnapshot)
 	rpc.AddMethod(s.Calls, methodInspectSurvivor, s.inspectSurvivor)
+	rpc.AddMethod(s.Calls, methodFindPosition, s.findPosition)
+	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
+	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)
 	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
 	rpc.AddStreamMethod(s.Calls, methodWriteRows, s.receiveChunk)
 	slotowner.AddMethod(s.Calls, methodRaiseRestorePhase, serveRaiseRestorePhase)

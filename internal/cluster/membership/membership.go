@@ -177,6 +177,11 @@ func (m *Membership) FindPartition(id placement.PartitionID) *Partition {
 	return nil
 }
 
+// IsRetired reports whether a partition has left the cluster.
+func (m *Membership) IsRetired(id placement.PartitionID) bool {
+	return m.Version > 0 && id < m.NextPartition && m.FindPartition(id) == nil
+}
+
 // GetPartitionIDs returns the partitions in any of states, in ascending order.
 func (m *Membership) GetPartitionIDs(states ...State) []placement.PartitionID {
 	var ids []placement.PartitionID

@@ -30,7 +30,7 @@ var (
 )
 
 // callSentinels are the errors that keep their identity across a call.
-var callSentinels = []error{admin.ErrInvalid, admin.ErrForbidden, admin.ErrInitialized, admin.ErrUnavailable, ErrSlotMoving}
+var callSentinels = []error{admin.ErrInvalid, admin.ErrForbidden, admin.ErrInitialized, admin.ErrUnavailable, admin.ErrCutLost, ErrSlotMoving}
 
 // AddStreamMethod registers a method whose handler exchanges bytes with the caller of OpenStream.
 func AddStreamMethod[Arguments any](e *Endpoint, name Method, serve func(context.Context, Arguments, io.ReadWriter) error) {

@@ -66,6 +66,5 @@ func (s *Set) ReceiveExchangeFrame(from config.NodeID, frame []byte) {
 
 // isRetired is false for a partition that was added after this node's membership.
 func (s *Set) isRetired(id placement.PartitionID) bool {
-	current := s.Views.GetMembership()
-	return current.Version > 0 && id < current.NextPartition && current.FindPartition(id) == nil
+	return s.Views.GetMembership().IsRetired(id)
 }

@@ -191,15 +191,19 @@ func TestSalvageDropsTheCartsThatWaitForALostPartition(t *testing.T) {
 	})
 }
 
+func (p procedure) restartSecondPartition(clockSkew time.Duration) {
+	for _, machines := range p.Sites {
+		machines[1].PowerOff()
+		machines[1].SetClockSkew(clockSkew)
+	}
+	for _, machines := range p.Sites {
+		machines[1].Start()
+	}
+}
+
 func TestCartsResumeAfterOnePartitionRestartsWithAnotherTime(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
-		for _, machines := range p.Sites {
-			machines[1].PowerOff()
-			machines[1].SetClockSkew(time.Minute)
-		}
-		for _, machines := range p.Sites {
-			machines[1].Start()
-		}
+		p.restartSecondPartition(time.Minute)
 		p.waitForReply(p.Sites[0][0], "OK", "MSET", "a", "held", "b", "held")
 		time.Sleep(settlingDuration)
 		p.requirePromptReply(p.Sites[1][0], "OK", "MSET", "a", "sold", "b", "sold")

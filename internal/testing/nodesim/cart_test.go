@@ -193,22 +193,25 @@ func TestLedgerIsStrictlySerializableUnderRandomFaults(t *testing.T) {
 	})
 }
 
+// growAndShrink adds a node to each of three sites, and removes them again.
+func (c *Cluster) growAndShrink(ctx context.Context) error {
+	added := []*Machine{c.AddMachine(0), c.AddMachine(1), c.AddMachine(2)}
+	for _, m := range added {
+		m.Start()
+	}
+	if err := c.Reconfigure(ctx); err != nil {
+		return err
+	}
+	return c.Reconfigure(ctx, added...)
+}
+
 func TestLedgerGetsNoErrorWhileTheClusterGrowsAndShrinks(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		runScenario(t, Scenario{Seed: seed, Workload: keepFirstSites(newBookingLoad(t, 5*time.Second), 3), InjectFaults: func(ctx context.Context, c *Cluster) error {
 			l := ledger{cluster: c, pause: []time.Duration{300, 10}[seed%2] * time.Millisecond}
 			stopClients := l.startClients(ctx)
 			c.SleepUntil(time.Second)
-			added := []*Machine{c.AddMachine(0), c.AddMachine(1), c.AddMachine(2)}
-			for _, m := range added {
-				m.Start()
-			}
-			for _, removed := range [][]*Machine{nil, added} {
-				if err := c.Reconfigure(ctx, removed...); err != nil {
-					return errors.Join(err, stopClients())
-				}
-			}
-			return stopClients()
+			return errors.Join(c.growAndShrink(ctx), stopClients())
 		}})
 	})
 }

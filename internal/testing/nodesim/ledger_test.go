@@ -116,14 +116,29 @@ func (l *ledger) readKeys(ctx context.Context, client *redis.Client) (values []i
 	var earlierCounters []int
 	var texts []any
 	if err := l.sendUntilAnswered(ctx, func(ctx context.Context) (err error) {
-		l.mutex.Lock()
-		earlierCounters = slices.Clone(l.acknowledged[ledgerAccountCount:])
-		l.mutex.Unlock()
+		earlierCounters = l.getAcknowledgedCounters()
 		texts, err = client.MGet(ctx, l.keys...).Result()
 		return err
 	}); err != nil {
 		return nil, fmt.Errorf("read the ledger at %v: %w", l.cluster.GetOffset(), err)
 	}
+	if values, err = parseLedgerValues(texts, earlierCounters); err != nil {
+		return nil, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.readCounters = append(l.readCounters, values[ledgerAccountCount:])
+	return values, nil
+}
+
+func (l *ledger) getAcknowledgedCounters() []int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.acknowledged[ledgerAccountCount:])
+}
+
+// parseLedgerValues returns an error if the values of the ledger's keys have half of a transfer, or lack one of earlierCounters.
+func parseLedgerValues(texts []any, earlierCounters []int) (values []int, _ error) {
 	for _, text := range texts {
 		value, _ := strconv.Atoi(fmt.Sprint(text)) // An absent key counts as 0.
 		values = append(values, value)
@@ -135,9 +150,6 @@ func (l *ledger) readKeys(ctx context.Context, client *redis.Client) (values []i
 	if !isWhole || !includesCounters(counters, earlierCounters) {
 		return nil, fmt.Errorf("the read %v shows half of a transfer, or lacks one of the acknowledged counts %v", values, earlierCounters)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.readCounters = append(l.readCounters, counters)
 	return values, nil
 }
 

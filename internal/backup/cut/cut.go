@@ -1,0 +1,100 @@
+// Package cut chooses one position in each partition, and checks that the snapshots at those positions are one
+// consistent state of the cluster. See rules X18 and X19 in docs/transaction-safety.md.
+package cut
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// maxClockGap exceeds the difference between the protocol clocks of partitions that share transactions. It affects no safety rule.
+const maxClockGap = 2 * time.Second
+
+// ErrInconsistent is wrapped by each error of CheckSnapshots. Snapshots at later positions may be consistent.
+var ErrInconsistent = errors.New("the snapshots are not a consistent cut")
+
+// Positions has one position for each of some partitions.
+type Positions = map[slotmap.PartitionID]order.Position
+
+// Cut identifies one consistent state of a cluster.
+type Cut struct {
+	// Time estimates when the partitions' clocks reached Positions. It is zero if the node that chose them had no clock.
+	Time time.Time `json:"time,omitzero"`
+	// Positions has every partition. The state has the results of exactly the proposals at or below them.
+	Positions Positions `json:"positions"`
+	// Slots names, for every slot, the partition whose snapshot has its rows.
+	Slots slotmap.Table `json:"slots"`
+}
+
+// Snapshot describes the rows of one partition at Position.
+type Snapshot struct {
+	Position order.Position `json:"position"`
+	KeyCount int64          `json:"key_count"`
+	// RequiredPositions is the result of replica.FindRequiredPositions.
+	RequiredPositions Positions `json:"required_positions,omitempty"`
+	// SlotTable is that of the epoch of Position.
+	SlotTable slotmap.Table `json:"slot_table"`
+	// CompleteSlots is the result of command.SelectCompleteSlots.
+	CompleteSlots slotmap.Table `json:"complete_slots"`
+}
+
+// AlignTimestamps raises positions to a common timestamp, since the pieces of a transaction have one too.
+// Partitions whose clocks are over maxClockGap behind the others get their own, which they reach without that delay.
+func AlignTimestamps(positions Positions) Positions {
+	descending := slices.SortedFunc(maps.Keys(positions), func(a, b slotmap.PartitionID) int {
+		return cmp.Compare(positions[b].Timestamp, positions[a].Timestamp)
+	})
+	aligned := Positions{}
+	var common order.Timestamp
+	for index, id := range descending {
+		if own := positions[id].Timestamp; index == 0 || positions[descending[index-1]].Timestamp.Sub(own) > maxClockGap {
+			common = own
+		}
+		aligned[id] = order.Position{Epoch: positions[id].Epoch, Timestamp: common}
+	}
+	return aligned
+}
+
+// CheckSnapshots returns the Cut that snapshots form, without its Time. isRetired reports whether a partition had
+// left the cluster before their positions were chosen.
+func CheckSnapshots(snapshots map[slotmap.PartitionID]Snapshot, isRetired func(slotmap.PartitionID) bool) (Cut, error) {
+	checked := Cut{Positions: Positions{}}
+	for id, snapshot := range snapshots {
+		for partner, required := range snapshot.RequiredPositions {
+			if actual := snapshots[partner].Position; actual.IsBefore(required) && !isRetired(partner) {
+				return Cut{}, fmt.Errorf("%w: partition %d is at %v, but the transactions of partition %d require %v", ErrInconsistent, partner, actual, id, required)
+			}
+		}
+		checked.Positions[id], checked.Slots = snapshot.Position, checked.Slots.Merge(snapshot.CompleteSlots)
+	}
+	if missingCount := slotmap.SlotCount - checked.Slots.CountSlots(); missingCount > 0 {
+		return Cut{}, fmt.Errorf("%w: %d slots have no complete copy", ErrInconsistent, missingCount)
+	}
+	for _, snapshot := range snapshots {
+		for slot := range slices.Concat(snapshot.SlotTable, snapshot.CompleteSlots).IterateSlots() {
+			if selected := checked.Slots.FindRun(slot.First); !isRetired(slot.Owner) && !isCompatible(slot, selected, snapshots) {
+				return Cut{}, fmt.Errorf("%w: slot %d has version %d in partition %d, and version %d in partition %d",
+					ErrInconsistent, slot.First, selected.Version, selected.Owner, slot.Version, slot.Owner)
+			}
+		}
+	}
+	return checked, nil
+}
+
+// isCompatible reports whether the snapshot of the owner of one version of a slot agrees with the selected copy. An earlier
+// owner must have fenced the slot. Only the next owner may be known, and it must not have received the slot.
+func isCompatible(slot, selected slotmap.Run, snapshots map[slotmap.PartitionID]Snapshot) bool {
+	owner, hasSnapshot := snapshots[slot.Owner]
+	ownerVersion := owner.SlotTable.FindRun(slot.First).Version
+	if slot.Version < selected.Version {
+		return ownerVersion > slot.Version
+	}
+	return slot.Version == selected.Version || slot.Version == selected.Version+1 && hasSnapshot && ownerVersion < slot.Version
+}

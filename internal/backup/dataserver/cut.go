@@ -1,0 +1,228 @@
+package dataserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+)
+
+// This file creates and reads the consistent cuts of backups and exports. See journal/design/backup-cut.md.
+
+const (
+	methodFindPosition   rpc.Method = "find-position"
+	methodPinSnapshot    rpc.Method = "pin-snapshot"
+	methodUpdateCutLease rpc.Method = "update-cut-lease"
+)
+
+// CreateCut implements admin.DataServer.
+func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, error) {
+	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
+	defer cancel()
+	for {
+		id := admin.CutID(rand.Uint64())
+		created, err := s.pinCut(ctx, id)
+		if err == nil {
+			return created, nil
+		}
+		go s.broadcastLease(ctx, admin.CutLease{ID: id, IsReleased: true})
+		if !errors.Is(err, cut.ErrInconsistent) {
+			return admin.PinnedCut{}, err
+		}
+		s.Logger.Info("choosing another cut for a backup or an export", "cause", err)
+	}
+}
+
+// mapPartitions runs query concurrently for each of ids.
+func mapPartitions[Result any](ids []placement.PartitionID, query func(placement.PartitionID) (Result, error)) (map[placement.PartitionID]Result, error) {
+	var mutex sync.Mutex
+	results := map[placement.PartitionID]Result{}
+	return results, rpc.RunForPartitions(ids, func(id placement.PartitionID) error {
+		result, err := query(id)
+		mutex.Lock()
+		defer mutex.Unlock()
+		results[id] = result
+		return err
+	})
+}
+
+func (s *Server) pinCut(ctx context.Context, cutID admin.CutID) (pinned admin.PinnedCut, err error) {
+	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
+	lead := s.Calls.GetDialTimeout()
+	positions, err := s.choosePositions(ctx, ids, lead)
+	if err != nil {
+		return pinned, err
+	}
+	now := s.Monitor.ReadInterval()
+	snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
+		return s.pinAtReplicas(ctx, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
+	})
+	if err != nil {
+		return pinned, err
+	}
+	pinned.ID = cutID
+	if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); now.Earliest != 0 {
+		pinned.Time = time.Unix(0, int64(now.Earliest.Add(now.UnixOffset+lead))).UTC()
+	}
+	for _, snapshot := range snapshots {
+		pinned.KeyCount += snapshot.KeyCount
+	}
+	return pinned, err
+}
+
+// choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead.
+func (s *Server) choosePositions(ctx context.Context, ids []placement.PartitionID, lead time.Duration) (cut.Positions, error) {
+	type sample struct {
+		order.Position
+		receiveTime time.Time
+	}
+	samples, err := mapPartitions(ids, func(id placement.PartitionID) (sample, error) {
+		position, err := rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
+		return sample{position, time.Now()}, err
+	})
+	positions := cut.Positions{}
+	for id, sampled := range samples {
+		positions[id] = order.Position{Epoch: sampled.Epoch, Timestamp: sampled.Timestamp.Add(time.Since(sampled.receiveTime) + lead)}
+	}
+	return cut.AlignTimestamps(positions), err
+}
+
+func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (order.Position, error) {
+	local, err := s.findServingReplica(id)
+	if err != nil {
+		return order.Position{}, err
+	}
+	return local.FindCurrentPosition(ctx)
+}
+
+// pinAtReplicas sends request to every replica, so that the cut survives the loss of any, and returns the first snapshot.
+// The other calls continue until the deadline of ctx.
+func (s *Server) pinAtReplicas(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
+	targets := s.Views.ListReplicaNodes(request.Partition)
+	deadline, _ := ctx.Deadline()
+	outcomes := make(chan rpc.Outcome[cut.Snapshot], len(targets))
+	for _, target := range targets {
+		go func() {
+			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+			defer cancel()
+			snapshot, err := rpc.CallNode[cut.Snapshot](ctx, s.Calls, target, methodPinSnapshot, request)
+			outcomes <- rpc.Outcome[cut.Snapshot]{Result: snapshot, Err: err}
+		}()
+	}
+	failure := fmt.Errorf("%w: no replica of partition %d has a snapshot at %v", admin.ErrUnavailable, request.Partition, request.Position)
+	for range targets {
+		outcome := <-outcomes
+		if outcome.Err == nil {
+			return outcome.Result, nil
+		}
+		failure = fmt.Errorf("%w; %s", failure, outcome.Err.Error()) // A wrapped admin.ErrCutLost would end the client's retries.
+	}
+	return cut.Snapshot{}, failure
+}
+
+func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (snapshot cut.Snapshot, err error) {
+	local := s.Views.GetPartitions()[request.Partition]
+	if local == nil || local.GetStatus().IsHalted {
+		return snapshot, view.ErrNotServing
+	}
+	if request.Position, err = local.PinSnapshot(ctx, partition.PinID(request.ID), request.Position, admin.CutLeaseDuration); err != nil {
+		return snapshot, err
+	}
+	err = s.usePin(request, func(pin *partition.Pin) (err error) {
+		snapshot = cut.Snapshot{Position: request.Position, KeyCount: pin.GetKeyCount(), SlotTable: pin.Ownership.Table, CompleteSlots: command.SelectCompleteSlots(pin, pin.Ownership)}
+		snapshot.RequiredPositions, err = replica.FindRequiredPositions(pin.ScanExchangeRows)
+		return err
+	})
+	return snapshot, err
+}
+
+// usePin returns admin.ErrCutLost unless the local replica has the snapshot, with the result of every proposal at or below its position.
+func (s *Server) usePin(name admin.CutSnapshot, use func(*partition.Pin) error) error {
+	local := s.Views.GetPartitions()[name.Partition]
+	if local == nil || local.GetStatus().IsHalted {
+		return admin.ErrCutLost
+	}
+	err := local.UsePin(partition.PinID(name.ID), name.Position, func(pin *partition.Pin) error {
+		if replica.HasSuspendedProposals(pin.ScanExchangeRows) { // Rule X14.
+			return fmt.Errorf("%w: transactions at or below %v were waiting for another partition", admin.ErrCutLost, name.Position)
+		}
+		return use(pin)
+	})
+	if errors.Is(err, partition.ErrNoPin) {
+		return admin.ErrCutLost
+	}
+	return err
+}
+
+// usePinnedSnapshot is useCurrentSnapshot for a read of a cut.
+func (s *Server) usePinnedSnapshot(name admin.CutSnapshot, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+	return s.usePin(name, func(pin *partition.Pin) error {
+		return use(pin.Snapshot, command.SelectCompleteSlots(pin, pin.Ownership))
+	})
+}
+
+// openPinnedRows calls open for each replica of a partition until it succeeds. The cut is lost if a majority lacks the snapshot, and the others fail too.
+func (s *Server) openPinnedRows(id placement.PartitionID, open func(placement.PartitionID, config.NodeID) (io.Reader, error)) (io.Reader, error) {
+	lostCount := 0
+	stream, err := rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (io.Reader, error) {
+		stream, err := open(id, target)
+		if errors.Is(err, admin.ErrCutLost) {
+			lostCount, err = lostCount+1, partition.ErrNoPin
+		}
+		return stream, err
+	})
+	if err != nil && (2*lostCount > len(s.Views.ListSites()) || s.Views.GetMembership().IsRetired(id)) {
+		return nil, fmt.Errorf("%w in partition %d", admin.ErrCutLost, id)
+	}
+	return stream, err
+}
+
+// UpdateCutLease implements admin.DataServer.
+func (s *Server) UpdateCutLease(ctx context.Context, lease admin.CutLease) (struct{}, error) {
+	if lease.IsReleased {
+		go s.broadcastLease(ctx, lease)
+	} else if !s.broadcastLease(ctx, lease) {
+		return struct{}{}, fmt.Errorf("%w: the node does not reach a majority of the nodes", admin.ErrUnavailable)
+	}
+	return struct{}{}, nil
+}
+
+// broadcastLease outlives ctx. A node that misses the call keeps its previous lease.
+func (s *Server) broadcastLease(ctx context.Context, lease admin.CutLease) (hasMajority bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*s.Calls.GetDialTimeout())
+	defer cancel()
+	nodes, successCount := s.Views.GetPlacement().GetNodes(), 0
+	for _, outcome := range rpc.CallNodes[struct{}](ctx, s.Calls, nodes, methodUpdateCutLease, lease) {
+		if outcome.Err == nil {
+			successCount++
+		}
+	}
+	return 2*successCount > len(nodes)
+}
+
+func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{}, error) {
+	duration := admin.CutLeaseDuration
+	if lease.IsReleased {
+		duration = 0
+	}
+	for _, local := range s.Views.GetPartitions() {
+		local.SetPinLease(partition.PinID(lease.ID), duration)
+	}
+	return struct{}{}, nil
+}
