@@ -32,7 +32,7 @@ type benchFlags struct {
 	overloadOffset, overloadDuration        time.Duration
 	keyCount                                int
 	preloadsOnly                            bool
-	scale                                   float64
+	scale, cartShare                        float64
 	duration                                time.Duration
 	printsTimeline                          bool
 	printReport                             func(report) error
@@ -77,6 +77,7 @@ func newBenchCommand() *cobra.Command {
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
 	set.IntVar(&flags.keyCount, "keys", 0, "number of ordinary keys, whatever the scale (default: the workload's key_count, scaled)")
+	set.Float64Var(&flags.cartShare, "cart-share", 0, "share of a booking workload's holds that are carts of several shows (default: its cart_share)")
 	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")
 	flags.printReport = addJSONFlag(command)
 	set.BoolVar(&flags.printsTimeline, "timeline", false, "print the timeline even without faults")
@@ -205,5 +206,10 @@ func loadBenchWorkload(flags benchFlags) (*workload.Workload, error) {
 		return nil, err
 	}
 	load.KeyCount = cmp.Or(flags.keyCount, load.KeyCount)
+	if load.Booking != nil {
+		load.Booking.CartShare = cmp.Or(flags.cartShare, load.Booking.CartShare)
+	} else if flags.cartShare != 0 {
+		return nil, errors.New("--cart-share needs a workload with a booking object")
+	}
 	return load, load.Validate()
 }

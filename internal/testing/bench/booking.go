@@ -83,6 +83,8 @@ type bookingClient struct {
 	siteIndex int // in loadSites
 	random    *rand.Rand
 	encoder   *bookingEncoder
+	// recentShows has the distinct shows of the last holds, latest first.
+	recentShows []workload.KeyIndex
 
 	mutex        sync.Mutex
 	grantedHolds []grantedHold // oldest first
@@ -107,6 +109,7 @@ func (b *bookingClient) queueOperation(operation workload.Operation) {
 		b.origin.statistics.addMeasurement(b.newMeasurement(&next, failureNotSent))
 		return
 	}
+	b.prepareCart(call, operation)
 	key, command := b.encoder.encodeCall(call, &next)
 	if !b.origin.queueRequest(b.chooseNode(b.origin, key, b.random), &next, command) {
 		b.failRequest(&next, failureNotSent)

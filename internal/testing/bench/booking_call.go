@@ -20,6 +20,9 @@ type bookingCall struct {
 	sale               *liveSale // nil for a call on order
 	order              orderReference
 	seatValues         []history.SeatValue // of a seat map
+	// otherHolds makes a hold a cart. refusedPart is the index of the part whose check failed.
+	otherHolds  []*bookingCall
+	refusedPart int
 	// firstReply is the answer that the call's token has recorded, which a repeat must get.
 	firstReply   []byte
 	siteIndex    int // in loadSites, of the current attempt
@@ -74,6 +77,8 @@ func (c *bookingCall) measureAttempt(attempt *request, cause failure) {
 	default:
 		measured := c.client.newMeasurement(attempt, cause)
 		measured.answer, measured.isApplied = c.Answer, c.Kind.IsWrite() && c.Answer == history.AnswerGranted
+		measured.isCart = len(c.otherHolds) > 0
+		measured.isOtherWrite = c.Kind.IsWrite() && !measured.isCart && c.client.Workload.Booking.CartShare > 0
 		c.client.origin.statistics.addMeasurement(measured)
 	}
 }
@@ -104,7 +109,7 @@ func (c *bookingCall) sendAttempt() {
 
 func (c *bookingCall) finishCall(reply []byte) {
 	if c.firstReply == nil {
-		c.recordAnswer()
+		c.recordParts()
 	}
 	if c.shouldRepeat && (c.Answer == history.AnswerGranted || c.Answer == history.AnswerOutOfStock) {
 		if c.shouldRepeat = false; c.hasToken() {

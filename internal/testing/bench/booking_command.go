@@ -82,7 +82,7 @@ func (c *bookingCall) appendSlotKey(buffer []byte) []byte {
 func (c *bookingCall) countCommands() int {
 	switch seatCount := int(c.Amount); c.Kind {
 	case workload.KindHold:
-		return 7 + 4*seatCount
+		return 1 + c.countParts()*(6+4*seatCount)
 	case workload.KindExtend:
 		return 1 + 2*seatCount
 	case workload.KindConfirm:
@@ -215,25 +215,43 @@ type holdArguments struct {
 
 func (e *bookingEncoder) encodeTransaction(c *bookingCall) {
 	const counterCount = 3
-	keys := [counterCount + workload.MaxAmount][]byte{
-		e.formatKey(c.sale.keyPrefix, keyUnsold), e.formatKey(c.sale.keyPrefix, keyAvailable), e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer),
+	var keyBuffer [maxCartShowCount * (counterCount + workload.MaxAmount)][]byte
+	partKeyCount := counterCount + int(c.Amount)
+	for index := range c.countParts() {
+		part, keys := c.getPart(index), keyBuffer[index*partKeyCount:]
+		prefix := part.sale.keyPrefix
+		keys[0], keys[1], keys[2] = e.formatKey(prefix, keyUnsold), e.formatKey(prefix, keyAvailable), e.formatNumberedKey(prefix, keyCustomer, part.Customer)
+		e.formatSeatKeys(part, keys[counterCount:partKeyCount])
 	}
-	seats := e.formatSeatKeys(c, keys[counterCount:][:c.Amount])
-	e.startExec(keys[:counterCount+len(seats)])
-	arguments := holdArguments{
-		unsold: keys[0], available: keys[1], customer: keys[2], seats: seats,
-		heldValue:    e.storeArgument(c.sale.appendSeatValue(e.arena, stateHeld, c.Hold, c.Customer)),
-		seatCount:    e.formatInteger(int(c.Amount)),
-		milliseconds: e.formatInteger(int(c.sale.HoldDuration.Milliseconds())),
+	e.startExec(keyBuffer[:c.countParts()*partKeyCount])
+	var arguments [maxCartShowCount]holdArguments
+	for index := range c.countParts() {
+		part, keys := c.getPart(index), keyBuffer[index*partKeyCount:]
+		arguments[index] = holdArguments{
+			unsold: keys[0], available: keys[1], customer: keys[2], seats: keys[counterCount:partKeyCount],
+			heldValue:    e.storeArgument(part.sale.appendSeatValue(e.arena, stateHeld, part.Hold, part.Customer)),
+			seatCount:    e.formatInteger(int(c.Amount)),
+			milliseconds: e.formatInteger(int(c.sale.HoldDuration.Milliseconds())),
+		}
 	}
 	if c.Kind == workload.KindHold {
-		e.encodeHold(c, &arguments)
+		e.encodeHold(c, arguments[:c.countParts()])
 	} else {
-		e.encodeUpdate(c, &arguments)
+		e.encodeUpdate(c, &arguments[0])
 	}
 }
 
-func (e *bookingEncoder) encodeHold(c *bookingCall, a *holdArguments) {
+func (e *bookingEncoder) encodeHold(c *bookingCall, parts []holdArguments) {
+	for index := range parts {
+		e.encodeHoldChecks(c, &parts[index])
+	}
+	e.addCommand("TOKEN", parts[0].available, e.formatToken(c))
+	for index := range parts {
+		e.encodeHoldWrites(&parts[index])
+	}
+}
+
+func (e *bookingEncoder) encodeHoldChecks(c *bookingCall, a *holdArguments) {
 	e.addCommand("CHECK", a.unsold, e.formatText("EXISTS"))
 	e.addCommand("CHECK", a.unsold, e.formatText("GE"), a.seatCount)
 	for _, seat := range a.seats {
@@ -241,7 +259,9 @@ func (e *bookingEncoder) encodeHold(c *bookingCall, a *holdArguments) {
 	}
 	e.addCommand("CHECK", a.customer, e.formatText("LE"), e.formatInteger(c.sale.CustomerLimit-len(a.seats)))
 	e.addCommand("CHECK", a.available, e.formatText("GE"), a.seatCount)
-	e.addCommand("TOKEN", a.available, e.formatToken(c))
+}
+
+func (e *bookingEncoder) encodeHoldWrites(a *holdArguments) {
 	e.addCommand("DECRBY", a.available, a.seatCount)
 	e.addCommand("INCRBY", a.customer, a.seatCount)
 	for _, seat := range a.seats {

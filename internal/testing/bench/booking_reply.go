@@ -54,8 +54,11 @@ func (c *bookingCall) decodeRefusal(failedCheck []byte) error {
 	digits, _, _ := bytes.Cut(failedCheck, []byte(" "))
 	index, err := strconv.ParseUint(string(digits), 10, 8)
 	seatCount, isHold := uint64(c.Amount), c.Kind == workload.KindHold
+	if checkCount := 4 + seatCount; isHold {
+		c.refusedPart, index = int(index/checkCount), index%checkCount
+	}
 	switch {
-	case err != nil:
+	case err != nil || c.refusedPart >= c.countParts():
 		return errUnexpectedReply
 	case isHold && index == 0:
 		return errors.New("the sale is not open, though its opening was acknowledged")
@@ -93,9 +96,12 @@ func (c *bookingCall) decodeResult(reply []byte) error {
 		parser.expectText(resp.OK, 2)
 	case workload.KindHold:
 		parser.expectArray(c.countCommands())
-		parser.expectText(resp.OK, 5+seatCount)
-		c.Value, c.CustomerValue = parser.readInteger(math.MaxInt32), int8(parser.readInteger(math.MaxInt8))
-		parser.expectText(resp.OK, 3*seatCount)
+		parser.expectText(resp.OK, c.countParts()*(4+seatCount)+1)
+		for index := range c.countParts() {
+			part := c.getPart(index)
+			part.Value, part.CustomerValue = parser.readInteger(math.MaxInt32), int8(parser.readInteger(math.MaxInt8))
+			parser.expectText(resp.OK, 3*seatCount)
+		}
 	case workload.KindExtend, workload.KindConfirm, workload.KindRelease:
 		c.decodeUpdateResult(&parser)
 	case workload.KindTakeStock:

@@ -42,7 +42,7 @@ func TestBookingPassesOnCorrectCluster(t *testing.T) {
 	report := runWithVerdict(t, options, history.VerdictPassed)
 	for name, latency := range report.Overall.Latency {
 		// Only a race refuses an update that is due within half of the hold's duration.
-		if latency.Count == 0 && !slices.Contains([]string{"refused_extensions", "refused_confirmations", "refused_releases"}, name) {
+		if latency.Count == 0 && !strings.HasSuffix(name, "_carts") && !slices.Contains([]string{"refused_extensions", "refused_confirmations", "refused_releases"}, name) {
 			t.Errorf("the run had no %s", name)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	categorySeatMap
 	categoryGrantedHold
 	categoryRefusedHold
+	categoryGrantedCart
+	categoryRefusedCart
 	categoryGrantedExtension
 	categoryRefusedExtension
 	categoryGrantedConfirmation
@@ -29,6 +31,7 @@ const (
 	categoryRetry
 	categoryRacingUpdate
 	categoryMaintenance
+	categoryOtherWrite
 	categoryWrite
 )
 
@@ -47,6 +50,8 @@ var bookingCategoryNames = []string{
 	categorySeatMap:             "seat_maps",
 	categoryGrantedHold:         "granted_holds",
 	categoryRefusedHold:         "refused_holds",
+	categoryGrantedCart:         "granted_carts",
+	categoryRefusedCart:         "refused_carts",
 	categoryGrantedExtension:    "granted_extensions",
 	categoryRefusedExtension:    "refused_extensions",
 	categoryGrantedConfirmation: "granted_confirmations",
@@ -58,6 +63,7 @@ var bookingCategoryNames = []string{
 	categoryRetry:               "retries",
 	categoryRacingUpdate:        "racing_updates",
 	categoryMaintenance:         "maintenance",
+	categoryOtherWrite:          "writes_except_carts",
 	categoryWrite:               "all_writes",
 }
 
@@ -78,15 +84,25 @@ func (r *run) getCategoryNames() []string {
 	return categoryNames
 }
 
+func (m *measurement) getGrantedCategory() category {
+	if m.isCart {
+		return categoryGrantedCart
+	}
+	return grantedCategories[m.kind]
+}
+
 // appendCategories appends the categories of an answered operation.
 func (m *measurement) appendCategories(categories []category) []category {
 	class := m.kind.GetClass()
 	categories = append(categories, classCategories[class])
+	if m.isOtherWrite {
+		categories = append(categories, categoryOtherWrite)
+	}
 	switch {
 	case class == workload.ClassHotWrite && m.isApplied:
-		return append(categories, categoryWrite, categoryGrantedHotWrite, grantedCategories[m.kind])
+		return append(categories, categoryWrite, categoryGrantedHotWrite, m.getGrantedCategory())
 	case class == workload.ClassHotWrite:
-		return append(categories, categoryWrite, categoryRefusedHotWrite, grantedCategories[m.kind]+1)
+		return append(categories, categoryWrite, categoryRefusedHotWrite, m.getGrantedCategory()+1)
 	case class == workload.ClassColdWrite:
 		return append(categories, categoryWrite)
 	case class == workload.ClassHotRead && m.isHottestKey:

@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/history"
 )
 
-const recordVersion = 3
+const recordVersion = 4
 
 // siteRecord is what one generator measured. Its file is its encoding in gzip, which has a checksum.
 type siteRecord struct {

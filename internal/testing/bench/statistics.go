@@ -63,6 +63,8 @@ type measurement struct {
 	argumentBytes                     int
 	due, lateness, latency            time.Duration
 	isApplied, isHottestKey, isWarmup bool
+	// In a workload with carts, each write has one of these.
+	isCart, isOtherWrite bool
 }
 
 // totals counts the operations of an interval. writeCount and readCount are those that were answered.
@@ -171,7 +173,7 @@ func (s *siteStatistics) addLatencyLocked(m measurement) {
 		s.appliedWriteCount++
 	}
 	s.answerCounts[m.answer]++
-	for _, current := range m.appendCategories(make([]category, 0, 4)) {
+	for _, current := range m.appendCategories(make([]category, 0, 5)) {
 		if int(current) < len(s.latencies) {
 			s.latencies[current].addDuration(m.latency)
 		}

@@ -32,6 +32,7 @@ type Booking struct {
 	SelloutShare          float64            `json:"sellout_share"`
 	SelloutQuotaShare     float64            `json:"sellout_quota_share"`
 	ContendedShare        float64            `json:"contended_share"`
+	CartShare             float64            `json:"cart_share,omitempty"`
 	RetryShare            float64            `json:"retry_share"`
 	LateConfirmationShare float64            `json:"late_confirmation_share"`
 	EarlyExpirySeconds    float64            `json:"early_expiry_s"`
@@ -62,6 +63,7 @@ func (w *Workload) checkBooking() error {
 		checkRange("booking.sellout_share", b.SelloutShare, 0, 1),
 		checkRange("booking.sellout_quota_share", b.SelloutQuotaShare, 0, 1),
 		checkRange("booking.contended_share", b.ContendedShare, 0, 1),
+		checkRange("booking.cart_share", b.CartShare, 0, 1),
 		checkRange("booking.retry_share", b.RetryShare, 0, 1),
 		checkRange("booking.late_confirmation_share", b.LateConfirmationShare, 0, 1),
 		checkRange("booking.early_expiry_s", b.EarlyExpirySeconds, 0, maxSeconds),
