@@ -207,8 +207,8 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 		{manifestName, "the backup did not finish", nil},
 		{manifestName, "is damaged", func(content []byte) []byte { return content[:len(content)/2] }},
 		{manifestName, "checksum does not match", func(content []byte) []byte { return bytes.Replace(content, []byte(": 500"), []byte(": 499"), 1) }},
-		{manifestName, "has version 4", func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"version": 3`), []byte(`"version": 4`), 1)
+		{manifestName, "has version 5", func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`"version": 4`), []byte(`"version": 5`), 1)
 		}},
 		{partName, "no such file", nil},
 		{partName, "the manifest lists", func(content []byte) []byte { return content[1:] }},

@@ -9,6 +9,7 @@ on ring7 with one partition.
 A transaction never spans slots, so a snapshot for each slot is enough for atomicity, and no global cut is needed. A
 backup reads 64 ranges of slots, each from a snapshot behind a read barrier. A failure repeats one range. Export uses the
 same code and spools each range to a temporary file, because a retry cannot take back lines that are already printed.
+Once transactions spanned slots, the ranges moved to [one consistent cut](backup-cut.md).
 
 A write proposal has the rows of one slot. The router then treats it as a client's write, moving slots included, and the
 existing token mechanism makes it exactly-once. The price is a token row for each proposal: one for 16 keys in an import.

@@ -121,7 +121,7 @@ func (c *Cluster) checkCutsDuring(ctx context.Context, cutInterval time.Duration
 		return nil
 	})
 	group.Go(func() (err error) {
-		for ; err == nil && !l.isStopped.Load(); time.Sleep(3*cutInterval) {
+		for ; err == nil && !l.isStopped.Load(); time.Sleep(3 * cutInterval) {
 			err = l.checkClusterRead(ctx, m, readExport)
 		}
 		return err
