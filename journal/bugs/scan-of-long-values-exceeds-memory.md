@@ -1,6 +1,6 @@
 # Gigabytes of long values exceed a small node's memory
 
-**Found** by `TestBurstsOnManyEvictedValues` with `-large-value-count 2000`. It is open; [earlier attempts](../design/catch-up-memory.md) lowered it.
+**Found** by `TestBurstsOnManyEvictedValues` with `-large-value-count 2000`. [Sorted layers](../design/sorted-layers.md) removed the cause: a scan reads only the newest version of a long value. That run was not repeated.
 
 **Symptom.** Of two runs with three nodes on four shared cores, one passed. The other had 664 MiB after the `STALEGET` burst, against a limit of 500 MiB,
 and one transaction of 16 long values got `-OVERLOADED`.

@@ -1,6 +1,6 @@
 # Rows in place
 
-This continues [hot and cold rows](hot-and-cold-rows.md) in commit fc092bb0. Commit d984a89b removes both stages; revert it to continue. **It misses the target of 8 to 10 µs a write.**
+This continues [hot and cold rows](hot-and-cold-rows.md) in commit fc092bb0. Commit d984a89b removes both stages; [sorted layers](sorted-layers.md) replaced them. **It misses the target of 8 to 10 µs a write.**
 With 12 million orders a write went from 33.7 µs to 28.4 and 31.0 in two runs. Most of that gain is in the sweep, which only the coordinator runs.
 
 ## Method
