@@ -9,7 +9,7 @@ var evalMutations = []mutation{
 		"x.scripts.writtenBytes > maxScriptWrittenBytes", "false",
 		"command.TestEvalAbortHasNoEffect"},
 	{"eval: a key outside KEYS needs no slot key", "command/eval_slot.go",
-		"x.isReading || !x.isDeclared(slotKey)", "x.isReading",
+		"x.isReading || !x.isDeclared(slotKey)", "x.isReading || !x.isDeclared(slotKey) && false",
 		"command.TestEval"},
 	{"eval: a script sees a counter before the refund of an expired key", "command/eval_slot.go",
 		" || len(e.Refunds) > 0", "",

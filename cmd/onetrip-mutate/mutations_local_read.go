@@ -39,7 +39,7 @@ var localReadMutations = []mutation{
 		"+s.epoch.getLeases().VisibilityDelay", "",
 		"testing/sim.TestTimedOutWriteDoesNotFollowLaterLocalRead"},
 	{"rule 7: a proposal becomes visible after its deadline", "consensus/replica/request.go",
-		"-e.getLeases().VisibilityDelay", "",
+		"-s.epoch.getLeases().VisibilityDelay", "",
 		"testing/sim.TestTimedOutWriteDoesNotFollowLaterLocalRead"},
 	{"clock check: the peers confirm a small step", "network/clockcheck/clockcheck.go",
 		"2*c.getTolerance()+asymmetryAllowance", "c.getTolerance()",

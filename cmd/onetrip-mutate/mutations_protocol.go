@@ -247,7 +247,7 @@ var protocolMutations = []mutation{
 		"s.voidExpiredForward(r.now.Timestamp)", "",
 		"testing/sim.TestRule7DelegateVoidsWriteAfterItsDeadline"},
 	{"rule 7: an expired timestamp is proposed", "consensus/replica/request.go",
-		"r.now.Monotonic+s.role.Offset+lead >= q.deadline-e.getLeases().VisibilityDelay", "false",
+		"r.now.Monotonic+s.role.Offset+lead >= q.deadline-s.epoch.getLeases().VisibilityDelay", "false",
 		"testing/sim.TestRule7NoAttemptHasTimestampBeyondItsDeadline"},
 	{"rule 7: a lost write is refused", "frontend/router/lost.go",
 		"lost.requester, ReplyUnknown", "lost.requester, ReplyNoQuorum",

@@ -204,11 +204,10 @@ func (r *Replica) addTimeBounds(q *request, s *stream) (payload []byte, ok bool)
 // assignAttempt appends a proposal for q to the backlog of s, unless q has a predecessor
 // that the proposal could not name and be certain to follow, or the state machine defers it.
 func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool {
-	e := s.epoch
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
-	if r.now.Monotonic+s.role.Offset+lead >= q.deadline-e.getLeases().VisibilityDelay { // It could be ordered after writes that follow its timeout (rule 7).
+	if r.now.Monotonic+s.role.Offset+lead >= q.deadline-s.epoch.getLeases().VisibilityDelay { // It could be ordered after writes that follow its timeout (rule 7).
 		return false
 	}
 	var names []proposalID
