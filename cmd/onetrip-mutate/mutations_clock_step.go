@@ -61,7 +61,7 @@ var clockStepMutations = []mutation{
 		"testing/nodesim.TestRunningSiteKeepsTheTimeWhileMostClocksAreReset"},
 	{"rule S3: a pending step reaches no rebooted node", "network/clock/estimator.go",
 		" || e.pendingStep != 0 && !peer.lastProbe.holdover.isKnown", "",
-		"testing/nodesim.TestOneWitnessOfAPendingStepInformsRebootedSites"},
+		"network/clock.TestProbeDuringAPendingStepOffersTheHoldoverToANodeWithoutOne"},
 	{"rule S3: a lower end stays beyond a compensated clock", "network/clock/estimator.go",
 		"e.interval.limitLowerEnd(peer)", "",
 		"network/clock.TestOnePeerLowersTheLowerEndOfASiteThatMissedAStepBack"},

@@ -155,6 +155,22 @@ func TestPendingStepOutlastsARebootOfEveryNode(t *testing.T) {
 	})
 }
 
+// The witness's probe offers its holdover even before it has judged the receiver's wall clock.
+func TestProbeDuringAPendingStepOffersTheHoldoverToANodeWithoutOne(t *testing.T) {
+	for _, step := range []time.Duration{0, largeSkew, -largeSkew} {
+		s := newRunningSimulation(t)
+		s.stepWallClocks(step, siteCount)
+		witness := &s.nodes[0]
+		for _, hasHoldover := range []bool{true, false} {
+			receiver := witness.peersByID[1]
+			receiver.isWrong, receiver.lastProbe.holdover.isKnown = false, hasHoldover
+			if actual, expected := witness.buildProbe(1, s.readClocks(0), false).isReceiverWrong, step != 0 && !hasHoldover; actual != expected {
+				t.Errorf("with step %v and hasHoldover %v, isReceiverWrong is %v; expected %v", step, hasHoldover, actual, expected)
+			}
+		}
+	}
+}
+
 func TestCompensationOfAMinorityEndsWithAReboot(t *testing.T) {
 	s := newRunningSimulation(t)
 	s.stepWallClocks(largeSkew, siteCount/2)
