@@ -83,7 +83,11 @@ func isGlobal(keys []order.KeyHash) bool { return len(keys) == 1 && keys[0] == o
 
 // submitUnblockedSweep submits the part of a sweep that would wait for no suspended proposal. A later scan finds the rest again.
 func (p *Partition) submitUnblockedSweep(sweep replica.Request) {
-	shouldSubmit := !isGlobal(sweep.Keys) || p.replica.MayProposeGlobal()
+	shouldSubmit, checkedAt := true, p.now.Monotonic
+	if isGlobal(sweep.Keys) { // A late attempt could follow another site's global proposal, which the check has not seen.
+		shouldSubmit, sweep.IsReturnable = p.replica.MayProposeGlobal(), true
+		sweep.IsAbandoned = func() bool { return p.now.Monotonic-checkedAt > order.GlobalDelay/2 }
+	}
 	if p.replica.IsBlocked(sweep.Keys, sweep.Payload) {
 		var remainder command.Operation
 		remainder, shouldSubmit = p.options.Machine.FilterKeySweep(sweep.Payload, func(single command.Operation) bool { return !p.replica.IsBlocked(single.Keys, single.Payload) })

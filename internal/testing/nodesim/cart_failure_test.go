@@ -158,6 +158,10 @@ func TestPartitionServesOtherKeysWhileItsPartnerHasNoMajority(t *testing.T) {
 			time.Sleep(storeFlushDuration / 20)
 		}
 		p.requirePromptReply(m, "0", "GET", "{b}free") // The sweep has passed the blocked key.
+		verification, err := m.GetAdminClient().Verify(t.Context())
+		if testutil.RequireNoError(t, err); !strings.Contains(verification.Partitions[0].Replicas[0].Error, "wait for another partition") {
+			t.Errorf("the comparison of partition 0 has the result %+v, expected a refusal", verification.Partitions[0])
+		}
 		for _, machines := range p.Sites {
 			machines[0].Kill()
 		}

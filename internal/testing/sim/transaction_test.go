@@ -2,8 +2,14 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -22,5 +28,40 @@ func TestTransactionSeeds(t *testing.T) {
 		if report.Counts[name] == 0 {
 			t.Errorf("no seed covers %s", name)
 		}
+	}
+}
+
+func TestTransactionsInFlightAreDecidedWithinASecondOfTheirSitesCrash(t *testing.T) {
+	t.Parallel()
+	const transactionCount, keyCount = 10_000, 1000
+	p := NewPartitions(Options{RoundTrips: GetRingRoundTrips(7), Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: keyCount}, 3)
+	for _, c := range p.Clusters {
+		testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, 7, c.GetSites())))
+	}
+	first, last := p.Clusters[0], p.Clusters[2]
+	testutil.RequireNoError(t, first.RunFor(time.Second))
+	for index := range transactionCount {
+		command := Command{Keys: []Key{Key(index % keyCount)}}
+		p.Submit(0, 1, map[slotmap.PartitionID]Command{0: command, 1: command, 2: command})
+		if testutil.RequireNoError(t, first.RunFor(5*time.Microsecond)); index == transactionCount/2 { // The later ones lose one piece.
+			last.SetPartition(knowledge.NewSiteSet(0), true)
+		}
+	}
+	testutil.RequireNoError(t, first.RunFor(5*time.Millisecond))
+	for _, c := range p.Clusters {
+		if count := c.GetNode(0).GetStatus().RequestCount; count != transactionCount {
+			t.Fatalf("%d transactions are in flight; expected %d", count, transactionCount)
+		}
+		c.GetNode(0).Crash(false)
+	}
+	crashTime := first.GetTime()
+	testutil.RequireNoError(t, first.RunUntil("every survivor has decided all transactions", time.Second, func() bool {
+		return !slices.ContainsFunc(p.Clusters, func(c *Cluster) bool {
+			return slices.ContainsFunc(c.nodes[1:], func(n *Node) bool { return n.replica.GetCompletePosition().Epoch == 1 })
+		})
+	}))
+	effectCount := len(slices.Concat(first.history.lists...))
+	if t.Logf("%d took effect, and all were decided after %v", effectCount, first.GetTime()-crashTime); effectCount == 0 || effectCount > transactionCount/2 {
+		t.Error("expected some, but none of the second half")
 	}
 }
