@@ -64,7 +64,7 @@ beside 1,000 carts a second on distinct keys. Two of the three nodes of partitio
 | Refused after about 460 s | 138,000 writes within 20 s, with latencies up to 2.6 s. The logs show nothing. Other load on the machine is possible, but was not shown |
 | After the return | Carts resumed within seconds, and the digests agreed |
 
-The cause of the refusals at the start is not established. One suspect is that a partner's `-OVERLOADED` starts the router's throttle for every participant.
+The cause of the refusals at the start is not established. It is not the throttle following a refused piece, which the router excludes.
 
 | Crash of the carts' site on ring7, three partitions | In flight | All decided after |
 | --- | --- | --- |
