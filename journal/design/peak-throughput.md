@@ -53,6 +53,22 @@ Keeping small batches on the executor costs 0.3 ms by itself at one share.
 The mean floor is 124 ms. A client saw about 20 ms more than these figures at 120,000. My reading is that replies leave a connection in order, and each connection has a
 write on the hot show every 37 ms, which delays those behind it. That was not measured apart.
 
+## Result
+
+Quiet runs of 17 s, of which the last 7 s count. fde0b87a also has the new store, which gives most of the gain in CPU. No target is met.
+
+| Case | Target | Release 482090b | fde0b87a |
+| --- | --- | --- | --- |
+| One share: CPU s per 1,000 writes | 0.55 of the release | 0.256; 0.226; 0.233 | 0.189; 0.198; 0.197, or 0.85 |
+| One share: floors | | 1.09 / 1.34 to 1.36 | 1.09 / 1.35 |
+| 120,000 offered: answered writes/s | All | 80,000; 92,000; 88,000 | 120,000; 118,000; 120,000 |
+| The same: floors | 1.15 / 1.5 | 2.08 / 5.0; 2.59 / 7.3; 2.03 / 7.0 | 1.29 / 1.61; 1.52 / 2.37; 1.44 / 2.26 |
+| The same: commands refused in all 17 s | None | 31%; 16%; 24% | 0.06%; 1.1%; 0.3% |
+| 90,000 on one show: floors | 1.25 / 1.5 | 1.64 / 4.6; 1.33 / 1.60; 1.33 / 1.62 | 1.30 / 1.51; 1.31 / 1.56; 1.30 / 1.52 |
+
+The runs waited 42, 5 and 42 s for the host's processors with the release, and 5, 30 and 4 s with fde0b87a, of about 900 CPU s each.
+The rotated runs had given 1.27 to 1.29 / 1.60 to 1.67 at 120,000. I do not know why two of these three were worse.
+
 ## CPU
 
 | Change | Mixed, share of a node's CPU |
