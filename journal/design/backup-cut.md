@@ -40,3 +40,15 @@ The node simulator ran a ledger of transfers, and started a cut every 170 ms (ev
 
 Two guesses were wrong. Epoch changes were expected to exercise the check, but it rejected none of these cuts. A test now makes a transaction step a clock between the choice
 and the pin. And the paused partition produced many snapshots with suspended pieces, but no visible half when their refusal was removed. That rule has a directed test too.
+
+## Cost
+
+Seven processes of ring7 on three cores of a busy machine, three runs each. "Before" is 04962e75, which also had another store.
+
+| Keys | Backup before | Backup with the cut | Export before | Export with the cut |
+| --- | --- | --- | --- | --- |
+| 1,000 | 1.26 to 1.27 s | 1.86 to 1.93 s | 1.26 to 1.27 s | 1.93 to 2.00 s |
+| 501,000 | 2.02 to 2.07 s | 2.68 to 2.87 s | 2.40 to 2.42 s | 3.36 to 3.66 s |
+
+The wait for the positions is constant. An export also loses the overlap of its download and its output.
+A backup through a proxy that passed 7 KB a second on each connection took 219 s, and kept its cut beyond the lease of 120 s.
