@@ -37,3 +37,9 @@ Writes resumed about 8 s after the last restart. Writes elsewhere took up to 2.4
 A power loss here does not reboot the kernel, so the rule for rebooted nodes did not apply.
 
 My guess had been CPU. Less of it will help, but the cluster must also tolerate several slow machines at once.
+
+## The second question, written before its run
+
+[Sorted layers](../design/sorted-layers.md) have replaced Pebble, and a snapshot now carries only a difference. On 32 cores that carries a steady share at 1.10 / 1.36 floors with one core a node.
+One machine predicted nothing about the first run, and the new store has met only simulated power losses. So both questions are asked again, of a cluster of the same size:
+do they carry the share, and with 12 million keys, where merges are large, does a real power loss lose anything?
