@@ -94,6 +94,7 @@ func TestDocumentedRestartAndUpgradeRunAsWritten(t *testing.T) {
 
 // upgradePreamble gives each node of procedurePreamble a binary of its own.
 const upgradePreamble = `cp "$executable" onetrip.previous
+for name in $NODES; do install onetrip.previous "onetrip.$name"; done
 cp "$next_executable" onetrip
 executable=./onetrip
 install_node() { install onetrip "onetrip.$1"; }
