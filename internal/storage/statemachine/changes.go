@@ -35,6 +35,7 @@ func (b *changeBatch) serializeFields(c *codec.Coder) {
 		codec.String(c, &write.Key)
 		codec.Bytes(c, &write.Value)
 		codec.Bool(c, &write.IsDeleted)
+		codec.Unsigned(c, &write.ReplacedSize)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -90,4 +91,21 @@ func FuzzReadHashes(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestRowsReplacedDuringTransferReleaseTheReceiversDiskSpace(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const rowCount, valueSize = 140, 1 << 20
+	source, target := newChangingSource(t, largeLimits), newChangingSource(t, largeLimits)
+	for index := range rowCount {
+		source.writeRange(index, index+1, 1, make([]byte, valueSize))
+	}
+	replaceRows := sync.OnceFunc(func() {
+		source.writeRange(0, rowCount, 1, []byte("short"))
+		source.writeRange(0, rowCount, 3, nil)
+		source.waitUntilApplied()
+	})
+	transferDifference(t, source, target, func(int) { replaceRows() })
+	testutil.WaitUntil(t, "the receiver's files hold no long value", func() bool { return target.store.GetSizeBytes() < valueSize })
 }

@@ -132,7 +132,7 @@ func (o *overlay) readVersion(key string) version {
 	return newStoredVersion(key, value, exists)
 }
 
-// getVersion returns the latest version. A value below command.MinLargeValueBytes is valid only until releaseValues.
+// getVersion returns the latest version. Its value, unlike its largeValue, is valid only until releaseValues.
 func (o *overlay) getVersion(key []byte) version {
 	c, r := o.findKey(key)
 	switch {

@@ -215,3 +215,14 @@ func failStep(disk *disktest.Disk, failingStep int64) *atomic.Int64 {
 	})
 	return &step
 }
+
+func TestDeletedRowsOutsideTheRowTableReleaseTheirDiskSpace(t *testing.T) {
+	disk := disktest.New(1)
+	_, deletions := openStoreOfLongValues(t, disk)
+	s := openEvictedStore(t, disk.Clone(0))
+	s.Apply(deletions, nil)
+	s.Flush()
+	if sizes := sortedrun.MeasureLayers(waitForMerges(t, s)...); sizes.FileBytes > 0 {
+		t.Errorf("the layers have the sizes %+v, expected no file", sizes)
+	}
+}

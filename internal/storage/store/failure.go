@@ -100,7 +100,7 @@ func (s *fileStore) recheckUnreadableFiles() error {
 		return err
 	}
 	names, err := fileSystem.List(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // verifyGeneration reports a missing directory.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The rest of Open reports a missing directory.
 		return err
 	}
 	for _, name := range names {

@@ -57,7 +57,8 @@ func (l *fileLoader) Add(key, value []byte) error {
 func (l *fileLoader) AddChanges(writes []Write) error {
 	for index := range writes {
 		write := &writes[index]
-		if write.ReplacedSize = rowtable.UnknownSize; !write.IsDeleted {
+		// The size is only an estimate here, so it must not drop a tombstone.
+		if write.ReplacedSize = max(write.ReplacedSize, 1); !write.IsDeleted {
 			l.addFilterKey(write.GetKey())
 		}
 	}

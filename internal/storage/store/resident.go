@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -82,7 +81,7 @@ func (r *residentRows) countIndexBytes() int64 {
 
 // updateTableLocked applies the writes outside the index to the table, and sets the ReplacedSize of all. It needs writeMutex.
 func (s *fileStore) updateTableLocked(writes []Write) {
-	reader, lengths := s.acquireSnapshot().newRowReader(), &s.options.Cache.lengths
+	reader := s.acquireSnapshot().newRowReader()
 	defer reader.Close()
 	for start, end := 0, 0; start < len(writes); start = end + 1 {
 		for end = start; end < len(writes) && !isIndexKey(s, writes[end].Key); {
@@ -90,17 +89,29 @@ func (s *fileStore) updateTableLocked(writes []Write) {
 		}
 		if end > start {
 			s.table.Apply(writes[start:end], reader.measureRow)
+			s.resolveUnknownSizes(writes[start:end], &reader)
 		}
 		if end < len(writes) {
 			writes[end].ReplacedSize = codec.SelectFlag(!writes[end].IsInsertion, rowtable.UnknownSize)
 		}
 	}
-	for index := 0; index < len(writes) && !lengths.IsEmpty(); index++ {
-		if write := &writes[index]; write.ReplacedSize == rowtable.UnknownSize {
-			write.ReplacedSize = cmp.Or(uint32(lengths.GetRowLength(write.GetKey())), rowtable.UnknownSize)
+	s.options.Cache.recordLengths(writes)
+}
+
+// resolveUnknownSizes sets the ReplacedSize of the long rows and the deleted ones that the table has not measured.
+// Otherwise no merge would become due for their disk space.
+func (s *fileStore) resolveUnknownSizes(writes []Write, reader *rowReader) {
+	for index := range writes {
+		write := &writes[index]
+		if write.ReplacedSize != rowtable.UnknownSize {
+			continue
+		}
+		if length := s.options.Cache.lengths.GetRowLength(write.GetKey()); length > 0 {
+			write.ReplacedSize = uint32(length)
+		} else if write.IsDeleted {
+			write.ReplacedSize = reader.measureRow(write.Key)
 		}
 	}
-	s.options.Cache.recordLengths(writes)
 }
 
 // submitFill caches rows in the table now or before the next batch. It does not wait for writeMutex.

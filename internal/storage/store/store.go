@@ -91,7 +91,7 @@ type Loader interface {
 	// Add appends a row. Keys must be strictly ascending.
 	Add(key, value []byte) error
 	// AddChanges adds a batch with distinct keys, and retains none of its memory. The batches apply in
-	// order after all the rows, including those that are added later.
+	// order after all the rows, including those that are added later. A ReplacedSize only estimates the garbage.
 	AddChanges(writes []Write) error
 	// Finish makes the rows and header durable.
 	Finish(header []byte) error

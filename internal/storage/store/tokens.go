@@ -196,6 +196,9 @@ func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows fu
 	s.otherRows = append(append(append(s.otherRows[:0], batch.lowerRows...), manifest...), batch.higherRows...)
 	s.header = append(s.header[:0], header...)
 	applyOtherRows(s.otherRows, header)
+	for index := range batch.lowerRows {
+		batch.lowerRows[index].ReplacedSize = s.otherRows[index].ReplacedSize
+	}
 	clear(s.otherRows)
 	s.applyMutex.Unlock()
 	if tokens.NeedsSpill(int(s.options.Cache.getUnflushedLimit() / 4)) { // The unflushed batches hold a copy, and a spill builds another.
