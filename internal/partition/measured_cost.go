@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	costUnitDuration = 10 * time.Microsecond
 	// A connection's credits cover targetStepDelay of execution. With less than a round trip, the replicas would idle between its windows.
 	creditUnitDuration = targetStepDelay / router.MaxCreditCost
+	// longValueCreditCost is the Reply.Cost of rowformat.LongValueBytes, so that the credits cover 32 MiB.
+	longValueCreditCost = router.MaxCreditCost * rowformat.LongValueBytes / (32 << 20)
 	// unmeasuredScriptCost lets an idle partition start the router.InitialCreditCount scripts of about one connection.
 	unmeasuredScriptCost = 24
 	// A sample has the weight costSmoothing in the mean of its class. It counts as at most maxCostGrowth times that mean,
@@ -22,12 +25,12 @@ const (
 // measuredCosts has the mean cost of the recent executions of each command.CostClass, or 0 before the first.
 type measuredCosts [command.CostClassCount]float32
 
-// getCost returns what operation reserves in addition to its GetCost.
+// getCost returns what operation reserves in addition to its GetCost, which covers the first unit of the execution.
 func (m *measuredCosts) getCost(operation *command.Operation) int {
 	if operation.HasScript && m[operation.CostClass] == 0 {
 		m[operation.CostClass] = unmeasuredScriptCost
 	}
-	return int(m[operation.CostClass])
+	return max(int(m[operation.CostClass])-1, 0)
 }
 
 // recordExecution returns the router.Reply.Cost of an execution of this duration, which is at least 1.

@@ -52,7 +52,7 @@ func TestScriptThatBecomesLongStallsNoPartition(t *testing.T) {
 }
 
 func TestReplyHasTheMeasuredCost(t *testing.T) {
-	const valueCost = rowformat.MaxValueBytes / rowformat.LongValueBytes
+	const valueCost = router.MaxCreditCost / 32
 	driver := newUnstartedPartition(t)
 	for index, test := range []struct {
 		result   replica.Result

@@ -212,7 +212,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 		if started.costClass != 0 {
 			// The store rewrites values, and the links carry the reply, after the execution.
 			byteCost := max(started.charge.cost, max(result.Usage.WrittenBytes, len(result.Reply))/rowformat.LongValueBytes)
-			reply.Cost = uint16(min(p.admission.measuredCosts.recordExecution(started.costClass, result.Usage.Duration)+byteCost, router.MaxCreditCost))
+			reply.Cost = uint16(min(p.admission.measuredCosts.recordExecution(started.costClass, result.Usage.Duration)+longValueCreditCost*byteCost, router.MaxCreditCost))
 		}
 		started.done(reply)
 	}

@@ -43,6 +43,22 @@ Lua holds with a token and four keys, at 7,000 a second on ring7, had a p99 of 2
 
 My first version measured only time. A `RENAME` copies 1 MB quickly and the store pays later, so 155 of them were refused for the store's backlog. The bytes that an execution adds to the journal now count too.
 
+## Cheap commands were overcharged
+
+In the node simulator, a pipeline of 40,000 `EXPIRE`s took 1.4 times as long as one of `SET`s with the same execution time. The growth of the credits explains only 1.2.
+Admission added the measured time to `GetCost`, which already covers one unit. And each reply cost at least one credit unit of 24 µs, more than the execution.
+The simulator magnifies that rounding, since it reports 18 µs as 0, 0 and 54. The credits settled at 6,160, below the 8,192 requests that a connection may have in flight.
+
+| Change | Ratio |
+| --- | --- |
+| None; 5 seeds, and 10 below | 1.33 to 1.43 |
+| Admission counts the first unit once | 1.28 to 1.40 |
+| That, and samples below one unit enter the mean; dropped | 1.29 to 1.40 |
+| That, and the credits grow with the count at the last submission; dropped | 1.25 to 1.44 |
+| That, and a credit unit of 6 µs | 1.15 to 1.25 |
+
+The credits still cover 200 ms or 32 MiB. The gain on real processes was not measured.
+
 ## What remains
 
 - Commands that turn costly at once are admitted at their earlier cost for one round trip, if they come from hundreds of connections, or from one whose credits have just grown.

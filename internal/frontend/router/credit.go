@@ -11,8 +11,9 @@ const (
 	InitialCreditCount = 64
 	// CreditGrowth is the most that one reply adds to the credits, and so their growth in a round trip.
 	CreditGrowth = 32
-	// MaxCreditCost is the sum of Reply.Cost that a connection's credits converge to.
-	MaxCreditCost = 8192
+	// MaxCreditCost is the sum of Reply.Cost that a connection's credits converge to. Each reply costs at least 1,
+	// so a unit must be below the cost of a small write.
+	MaxCreditCost = 1 << 15
 	// One reply closes at most 1/creditSmoothing of the distance to that, so a preempted execution has little effect.
 	creditSmoothing = 8
 	// creditLifetime is how long credits remain while less than 1/CreditGrowth of them is used.

@@ -31,10 +31,10 @@ func TestCreditsFollowTheMeasuredCost(t *testing.T) {
 	}{
 		{"unpipelined", 0, 1000, 1, 1, InitialCreditCount, InitialCreditCount},
 		{"one cheap round trip", 0, 1, MaxCreditCost, 1, 1000, 2000},
-		{"cheap pipeline", 0, 3, MaxCreditCost, 1, 8000, MaxCreditCost},
-		{"one preempted execution", 0, 1, 1, MaxCreditCost, 7000, MaxCreditCost},
+		{"cheap pipeline", 0, 3, MaxCreditCost, 1, 32_000, MaxCreditCost},
+		{"one preempted execution", 0, 1, 1, MaxCreditCost, 28_000, MaxCreditCost},
 		{"expired", creditLifetime + 1, 1, 1, 1, InitialCreditCount, InitialCreditCount},
-		{"long values", 0, 1, MaxCreditCost, 256, 32, 32 + creditSmoothing},
+		{"long values", 0, 1, MaxCreditCost, MaxCreditCost / 32, 32, 32 + creditSmoothing},
 		{"highest cost", 0, 10, MaxCreditCost, MaxCreditCost, 1, creditSmoothing},
 	} {
 		now = now.Add(phase.idleDuration)
@@ -60,7 +60,7 @@ func TestCostInAForwardedReplyReachesTheConnection(t *testing.T) {
 }
 
 func TestCreditsConvergeToTheMeanCost(t *testing.T) {
-	const period, outlierCost, meanCost = 10, 11, 2
+	const period, outlierCost, meanCost = 10, 44, 8
 	var credits Credits
 	for index := range 1000 * period {
 		for credits.HasCredit() {
@@ -69,7 +69,7 @@ func TestCreditsConvergeToTheMeanCost(t *testing.T) {
 		if index%period == 0 {
 			credits.RecordCost(outlierCost)
 		} else {
-			credits.RecordCost(1)
+			credits.RecordCost(4)
 		}
 		credits.ReturnCredit()
 	}
