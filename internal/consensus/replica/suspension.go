@@ -59,6 +59,9 @@ func (f format) serializeSuspendedProposal(c *codec.Coder, p *suspendedProposal)
 // HasSuspendedProposals reports whether a snapshot lacks results at or below its position. Other replicas' may then differ from it.
 func HasSuspendedProposals(scan RowScanner) bool { return hasRows(scan, rowSuspended) }
 
+// BuildSuspendedRowKey returns the key of the exchange row that holds the proposal at position while it is suspended.
+func BuildSuspendedRowKey(position order.Position) []byte { return buildRowKey(rowSuspended, position) }
+
 // findFirstSuspended returns the lowest position that may be suspended in a checkpoint at position, or zero.
 func (r *Replica) findFirstSuspended(position order.Position) (first order.Position) {
 	t := &r.transactions.suspension
@@ -180,7 +183,7 @@ func (r *Replica) suspendProposal(p *proposal) {
 	p.state, p.request = stateExecuted, nil
 	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
 	r.addSuspendedProposal(copied)
-	r.transactions.rows.putRow(p.getPosition(), buildRowKey(rowSuspended, p.getPosition()), appendEncoded(nil, copied, r.format.serializeSuspendedProposal))
+	r.transactions.rows.putRow(p.getPosition(), BuildSuspendedRowKey(p.getPosition()), appendEncoded(nil, copied, r.format.serializeSuspendedProposal))
 	r.counters.Suspensions++
 }
 
@@ -241,7 +244,7 @@ func (r *Replica) endSuspension(p *proposal) {
 	if len(t.queue) == 0 {
 		*t, r.epochs.freeProposals.isReleaseDisabled = suspensionTable{firstResolved: t.firstResolved, resolvedAt: t.resolvedAt}, false
 	}
-	r.transactions.rows.putRow(p.getPosition(), buildRowKey(rowSuspended, p.getPosition()), nil)
+	r.transactions.rows.putRow(p.getPosition(), BuildSuspendedRowKey(p.getPosition()), nil)
 	if p.state != stateNoEffect {
 		return
 	}

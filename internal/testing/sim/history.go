@@ -162,7 +162,7 @@ func (h *history) updateLatest(operation *Operation, key Key) *Operation {
 	return operation
 }
 
-// checkCheckpoint checks that m has executed every write at or below position, and returns the number
+// checkCheckpoint checks that m has executed or suspended every write at or below position, and returns the number
 // of those writes on each key.
 func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
 	isIncomplete := replica.HasSuspendedProposals(m.ScanExchangeRows)
@@ -172,10 +172,11 @@ func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
 	lengths := make([]int, len(h.lists))
 	for key, list := range h.lists {
 		lengths[key] = sort.Search(len(list), func(index int) bool { return position.IsBefore(list[index].position) })
-		if m.lengths[key] < lengths[key] && isIncomplete {
-			lengths[key] = m.lengths[key]
-		} else if m.lengths[key] < lengths[key] {
-			h.cluster.reportDivergence("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), list[m.lengths[key]])
+		for ; m.lengths[key] < lengths[key]; lengths[key]-- {
+			if missing := list[lengths[key]-1]; m.checkpoint.exchangeRows[string(replica.BuildSuspendedRowKey(missing.position))] == nil {
+				h.cluster.reportDivergence("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), missing)
+				break
+			}
 		}
 	}
 	return lengths
