@@ -82,7 +82,7 @@ func checkDebianPackage(t *testing.T, path string) {
 
 	cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
 	node := cluster.GetFile().Nodes[0]
-	requireSubstrings(t, runProgram(t, root, executable, "status", "--address", node.AdminAddress), description)
+	requireSubstrings(t, runProgram(t, root, executable, "status", "--address", node.AdminAddress), strings.TrimSuffix(description, "\n")+"; the cluster version is 1\n")
 	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
 	defer func() { _ = client.Close() }()
 	requireSubstrings(t, client.Info(t.Context(), "server").String(), "onetrip_version:"+version.Release, "onetrip_commit:"+commit)
