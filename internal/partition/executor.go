@@ -11,9 +11,6 @@ import (
 // maxOverlap is how long the loop runs beside one batch. It then waits, so that a replica whose disk hangs falls silent.
 const maxOverlap = 40 * time.Millisecond
 
-// For offloadWindow after an offloaded batch, one of minFollowingCost is offloaded too, so that the loop stays free for votes.
-const offloadWindow, minFollowingCost = 10 * time.Millisecond, 8
-
 // executor runs large batches of proposals on its own fiber, while the loop receives, votes and flushes.
 // It owns the state machine from startBatch until collectBatch returns true. Only the loop calls its methods.
 type executor struct {
@@ -46,7 +43,7 @@ func (e *executor) stopFiber() {
 
 // startBatch implements replica.Options.StartBatch.
 func (e *executor) startBatch(cost int) bool {
-	if cost < minFollowingCost || cost < replica.MinOffloadedCost && time.Since(e.startTime) >= offloadWindow {
+	if cost < replica.MinOffloadedCost {
 		return false
 	}
 	e.isBusy, e.startTime = true, time.Now()

@@ -105,3 +105,9 @@ With pools of unpipelined connections, `sendto` took 18% of the CPU, half of it 
 
 The executor takes 6.1 to 6.5 µs a write, so one thread ends at about 150,000 writes/s. Decoding and row lookups are 40% of that. A thread that
 does them ahead would raise the peak, for more CPU in all. It was not built.
+
+## The priority was removed
+
+Executing first the proposals that a client waits for (337cf739 and 52b4523e) gained 3 ms at 120,000 writes/s, but harmed a slow replica.
+`TestSlowestSiteCommitsDuringABulkLoadElsewhere` failed in 7 of 10 seeds with it, and in none of 10 without. The slow site's slowest write took 2.2 s. The mechanism was not traced.
+The figures above include the priority. Shorter batches (ecaf3344) had already raised that write from 1.2 to 1.4 s to 1.4 to 1.6 s, and one seed of six failed at two commits in between.

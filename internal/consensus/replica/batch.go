@@ -59,7 +59,7 @@ func (r *Replica) endBatch() {
 		r.cancelWork(&r.executor.nextWork)
 		r.cancelWork(&workList{b.tasks[b.executedCount:], b.reads[b.evaluatedCount:]})
 	}
-	r.executor.resetBatch(r.scheduler.hasCandidates())
+	r.executor.resetBatch(len(r.scheduler.candidates) > 0)
 }
 
 // cancelWork empties a list that has not run.

@@ -44,8 +44,7 @@ type scheduler struct {
 	positions  *positions
 	keys       keyTable
 	candidates candidateHeap
-	postponed  candidateHeap // candidates that have exceeded getBatchQuota
-	uncleared  []*proposal   // own, committed and above the frontier
+	uncleared  []*proposal // own, committed and above the frontier
 }
 
 // offerCandidate ignores a proposal that is not executable. Its commit or the frontier offers it again.
@@ -82,7 +81,7 @@ func (r *Replica) findDelay(p *proposal) delayScope {
 
 // cancelPrefetchWaits lets the next step execute the candidates whose rows are being read, and reports whether there are any.
 func (s *scheduler) cancelPrefetchWaits() (isCanceled bool) {
-	for _, p := range slices.Concat(s.candidates, s.postponed) {
+	for _, p := range s.candidates {
 		isCanceled, p.prefetchTicket = isCanceled || p.prefetchTicket != 0, 0
 	}
 	return isCanceled

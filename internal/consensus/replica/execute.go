@@ -42,7 +42,7 @@ func (r *Replica) executeAndAdvance() {
 		}
 		r.executor.runTasks()
 		r.endBatch()
-		if r.finishBatch(); r.executor.isPaused || !r.scheduler.hasCandidates() || taskCount == 0 && r.positions.stable == previous {
+		if r.finishBatch(); r.executor.isPaused || len(r.scheduler.candidates) == 0 || taskCount == 0 && r.positions.stable == previous {
 			return
 		}
 	}
@@ -55,18 +55,12 @@ func (r *Replica) buildBatch() {
 	}
 	var delayed []*proposal
 	r.scheduler.prefetchCandidates(r.executor.batchLimit)
-	for scope, quota := delayNone, r.getBatchQuota(); len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {
-		isBelowQuota := len(r.executor.nextWork.tasks) < quota
-		p := r.scheduler.popCandidate(isBelowQuota)
-		if p == nil {
-			break
-		}
+	for scope := delayNone; len(r.scheduler.candidates) > 0 && len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {
+		p := r.scheduler.candidates.popCandidate()
 		if isReady := r.scheduler.isExecutable(p) && p.leadsAllQueues(); !isReady {
 			continue
 		}
-		if !isBelowQuota && !p.isAwaited() {
-			r.scheduler.postponed.pushCandidate(p)
-		} else if scope = r.findDelay(p); scope == delayNone {
+		if scope = r.findDelay(p); scope == delayNone {
 			r.addTask(p)
 		} else {
 			delayed = append(delayed, p)

@@ -74,10 +74,7 @@ type executor struct {
 	machine    StateMachine
 	slicer     timeSlicer
 	startBatch func(cost int) bool
-	// The padding keeps the writes of RunBatch off the cache lines that the loop uses meanwhile.
-	_     cacheline.Padding
-	batch batch
-	_     cacheline.Padding
+	batch      batch
 	// nextWork is the batch being built. endedWork is empty between steps.
 	nextWork, endedWork workList
 	// highestBatched is at or above every proposal that has joined a batch.
@@ -94,7 +91,6 @@ type executor struct {
 	isBatchRunning    bool
 	unprefetched      []*proposal
 	unprefetchedReads [][]byte
-	_                 cacheline.Padding
 
 	// evaluatedPayload is the last read since endEvaluations. Equal ones share evaluatedReply. replyBytes counts all replies.
 	evaluatedPayload, evaluatedReply []byte

@@ -82,7 +82,7 @@ type proposal struct {
 	isSuspended              bool // it is a suspendedProposal
 	isCleared                bool // early votes exclude every unknown conflicting proposal before it
 	isUncleared              bool // it is in scheduler.uncleared
-	isCandidate              bool // it is in scheduler.candidates or postponed
+	isCandidate              bool // it is in scheduler.candidates
 	isInBatch                bool // it is stateExecuted, but its batch has not ended
 	hasConflict              bool
 	needsTimeBoundsWitnesses bool   // see TimeBoundsWriter

@@ -15,9 +15,6 @@ const (
 	maxSliceSize = 4 * lineSize
 )
 
-// Padding separates fields that different threads write. A processor loads lines in pairs.
-type Padding [2 * lineSize]byte
-
 // Prefetch loads the object that pointer names, unless it is nil.
 func Prefetch[T any](pointer *T) {
 	if pointer != nil {
