@@ -6,6 +6,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 ## Design decisions
 
 - [Admission under overload](design/admission.md)
+- [A backup is one consistent cut](design/backup-cut.md)
 - [The baseline](design/baseline.md)
 - [How the benchmark checks answers](design/benchmark-checks.md)
 - [The benchmark's load generator](design/benchmark-generator.md)
@@ -26,6 +27,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
+- [Cluster versions](design/cluster-versions.md)
 - [The commands of collections](design/collection-commands.md)
 - [Collections in the executor, the sweep and transfers](design/collection-rows.md)
 - [Collections as counted B+trees of rows](design/collections.md)
@@ -84,12 +86,15 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One command for a whole transaction](design/onetrip-exec.md)
 - [Lag as the limiter's signal, and two faults of slow links](design/overload-lag.md)
 - [Packages](design/packages.md)
+- [Frequent packet loss](design/packet-loss.md)
+- [The peak of one partition, and the CPU outside storage](design/peak-throughput.md)
 - [One estimate of each peer's delay](design/peer-delay.md)
 - [Building the next batch while one runs](design/pipelined-batches.md)
 - [The limits of a process](design/process-limits.md)
 - [Batching under processor contention](design/processor-contention.md)
 - [An archive for stable proposals](design/proposal-archive.md)
 - [Probes and the protocol clock](design/protocol-clock.md)
+- [Pub/sub and keyspace notifications](design/pubsub.md)
 - [Reads and the partition's loop](design/reads-and-the-loop.md)
 - [Runs on real machines](design/real-machines.md)
 - [A refund is bound to one incarnation of its counter](design/refunds-are-bound-to-an-incarnation.md)
@@ -99,6 +104,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One deadline for each request](design/request-deadline.md)
 - [Restarted replicas](design/restarted-replicas.md)
 - [Refusing clients during a restore](design/restore-phase.md)
+- [A site that fails and returns at peak](design/return-at-peak.md)
 - [A site that returns, and a sale that opens](design/returning-site.md)
 - [The roofline of the full load](design/roofline.md)
 - [Forwarding commands](design/router.md)
@@ -111,12 +117,18 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Links that carry less than the load](design/slow-links.md)
 - [A slow replica stands by](design/slow-replica.md)
 - [RENAME, INCRBYFLOAT, KEYS, TIME, ROLE and WAIT](design/small-commands.md)
+- [Sorted layers instead of Pebble](design/sorted-layers.md)
 - [Epochs under static cuts](design/static-cuts.md)
 - [The store and the overlay](design/store-and-overlay.md)
 - [The store with a full cache](design/store-steady-state.md)
+- [Streams](design/streams.md)
 - [The expiry sweep](design/sweep.md)
 - [The token table and the token bound](design/token-table.md)
 - [Exact WATCH, and a RESOLVE that does not guess](design/tokens-and-watch.md)
+- [Executing a transaction across partitions](design/transaction-execution.md)
+- [Routing transactions and reads across partitions](design/transaction-routing.md)
+- [Transactions across partitions: the protocol](design/transactions-across-partitions.md)
+- [Transfer by difference](design/transfer-by-difference.md)
 - [Transport and injected delay](design/transport-and-injected-delay.md)
 - [A script with undeclared keys conflicts with its whole slot](design/undeclared-script-keys.md)
 - [The restore phase of an earlier release is unknown until it is confirmed](design/unknown-restore-phase.md)
@@ -153,6 +165,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
+- [One share on seven machines](reviews/seven-machines.md)
+- [Review of the sorted layers and of transfers by difference](reviews/sorted-layers.md)
 - [Review of the status page and the health](reviews/status-page-and-health.md)
 - [Review of the compaction fix, change files and object reuse](reviews/storage-and-reuse.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)

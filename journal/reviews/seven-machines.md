@@ -43,3 +43,29 @@ My guess had been CPU. Less of it will help, but the cluster must also tolerate 
 [Sorted layers](../design/sorted-layers.md) have replaced Pebble, and a snapshot now carries only a difference. On 32 cores that carries a steady share at 1.10 / 1.36 floors with one core a node.
 One machine predicted nothing about the first run, and the new store has met only simulated power losses. So both questions are asked again, of a cluster of the same size:
 do they carry the share, and with 12 million keys, where merges are large, does a real power loss lose anything?
+
+## The run at 90e4b7f6
+
+These were other machines, with less stolen time, so the two runs do not show what the code gained.
+
+**They still do not carry it.** From second 240 to 330 they answered 28,000 writes/s at 1.77 / 8.28 floors. Over the whole run 11% of the commands were refused. Every check passed, and all seven sites voted at the end.
+
+| Over the 330 s | tokyo | mumbai | singapore | canada | milan | ireland | oregon |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Stolen by other guests, % | 4 | 10 | 1 | 8 | 6 | 4 | 5 |
+| Idle, % | 38 | 38 | 32 | 39 | 36 | 51 | 50 |
+| Cores that the node used | 1.5 | 1.2 | 1.7 | 1.3 | 1.5 | 1.0 | 1.0 |
+
+- In the two periods of 20 s without a refusal, writes took 153 and 176 ms. In most others, writes at every site waited up to 1.2 s.
+- The same work took from 1.0 to 1.7 cores. Singapore lost almost no time, but was the slowest, and its profile is mostly functions that miss the processor's cache.
+  It and milan reported that they executed too slowly. So one slow executor probably throttles all sites, where six others could go on without it. That is not traced.
+
+The power losses were repeated on those 12 million keys. **Again no acknowledged write was lost, and no answer was wrong,** in 4.7 million writes. The five nodes that ran at the end had equal digests.
+
+- **A node took 11 to 22 s to open,** against the target of 5. With that, an outage of 15 s exceeded the log that its peers keep, so it needed a snapshot.
+- **Three receivers stopped with a full disk.** A transfer sends only the difference, but still writes a whole second copy, and 8 GiB do not hold 4.7 and 3.0 and the changes.
+  That is less disk than the manual asks for. They stopped as documented. Singapore's next transfer took 60 s.
+- After the loss at all sites, writes resumed about 25 s after the restart. Until then 276,000 commands had no reply within 5 s, although the manual promises one in 4 s. The cause is not known.
+
+Next, in this order: leave out a voter whose executor limits the others; keep enough log for a restart; install a difference on the receiver's own layers.
+The final runs need larger disks. Both runs together used 18 core-hours.
