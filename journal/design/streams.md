@@ -3,7 +3,7 @@
 ## Problem
 
 An outbox on `APPEND` filled up after 9,372 sales, and BullMQ needs streams. The targets were 30,000 entries a second in one stream, and at most three times the cost among a million entries as among a thousand.
-**The rate is shown with three sites, and with a long tail with five. Seven sites on three cores refused 14 to 16% of it.**
+Seven sites on three cores refused 14 to 16% of that rate. On five cores they sustained it in the [review](../reviews/streams-and-pubsub.md#latency-of-one-stream), which also examines the long tails below.
 
 ## Format
 
