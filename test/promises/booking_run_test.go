@@ -27,7 +27,7 @@ type bookingRun struct {
 }
 
 func runBookingScenario(t *testing.T, s scenario) {
-	r := &bookingRun{run: startRun(t, s), clockOffsets: map[string]time.Duration{}}
+	r := &bookingRun{run: startRun(t, s, *maxClockError), clockOffsets: map[string]time.Duration{}}
 	r.bookings = &bookingWorkload{workload: r.workload, followUps: make(chan *operation, followUpQueueSize)}
 	// A node that exits during its start ends the test, and the history then shows what clients saw before.
 	defer r.reportViolations()

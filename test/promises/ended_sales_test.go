@@ -12,7 +12,7 @@ import (
 func TestEndedSalesLeaveNoKeys(t *testing.T) {
 	t.Parallel()
 	const holdCount = 200
-	r := startRun(t, scenario{name: "ended-sales", nodesPerSite: 1})
+	r := startRun(t, scenario{name: "ended-sales", nodesPerSite: 1}, *maxClockError)
 	var group sync.WaitGroup
 	for _, node := range r.nodes {
 		counter := fmt.Sprintf("{sale:%d}available", node.index)

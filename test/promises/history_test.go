@@ -87,6 +87,7 @@ type operation struct {
 	sale    sale
 	booking *booking
 	amount  int
+	ledger  *ledgerAccess
 
 	node, batch, batchIndex   int
 	connected, sent, received time.Duration

@@ -102,17 +102,21 @@ func (r *run) startSessions(nodes []*node) {
 	for _, n := range nodes {
 		var ctx context.Context
 		ctx, n.stopSessions = context.WithCancel(r.loadContext)
-		for index, depth := range r.pipelineDepths {
-			random := rand.New(rand.NewPCG(*seed, uint64(1+n.index*len(r.pipelineDepths)+index)))
-			s := &session{r.workload, r.newClient(n), random, map[string]string{}}
-			r.loadGroup.Go(func() { s.runSession(ctx, depth, r.meanDelay) })
-		}
-		probeClient := r.newClient(n)
-		r.loadGroup.Go(func() { r.runClusterClientProbes(ctx, probeClient) })
-		if *isLongMode {
-			s := &session{workload: r.workload, client: r.newClient(n)}
-			r.loadGroup.Go(func() { s.runStaleReadSession(ctx, staleReadInterval) })
-		}
+		r.startNodeSessions(ctx, n)
+	}
+}
+
+func (r *run) startKeySessions(ctx context.Context, n *node) {
+	for index, depth := range r.pipelineDepths {
+		random := rand.New(rand.NewPCG(*seed, uint64(1+n.index*len(r.pipelineDepths)+index)))
+		s := &session{r.workload, r.newClient(n), random, map[string]string{}}
+		r.loadGroup.Go(func() { s.runSession(ctx, depth, r.meanDelay) })
+	}
+	probeClient := r.newClient(n)
+	r.loadGroup.Go(func() { r.runClusterClientProbes(ctx, probeClient) })
+	if *isLongMode {
+		s := &session{workload: r.workload, client: r.newClient(n)}
+		r.loadGroup.Go(func() { s.runStaleReadSession(ctx, staleReadInterval) })
 	}
 }
 

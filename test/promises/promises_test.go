@@ -93,6 +93,10 @@ type run struct {
 	loadGroup      sync.WaitGroup
 	hasChangeEnded atomic.Bool
 	learnerCount   int
+	// startNodeSessions starts the clients of one node, in loadGroup.
+	startNodeSessions func(context.Context, *node)
+	// hasRightClocks omits the clock faults of rounds, which would exceed max_clock_error.
+	hasRightClocks bool
 
 	faultDuration, progressTimeout, meanDelay time.Duration
 	maxJitterMilliseconds                     int
@@ -112,11 +116,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
-func startRun(t *testing.T, s scenario) *run {
+func startRun(t *testing.T, s scenario, clockError time.Duration) *run {
 	r := &run{scenario: s, t: t, executable: clustertest.BuildExecutable(t), random: rand.New(rand.NewPCG(*seed, 0)),
 		workload: &workload{tokenWrites: make(chan operation, 64), batches: make(chan []*operation, maxImportCount)}, machine: startMachineMonitor(t.Context()),
 		faultDuration: time.Second, progressTimeout: recoveryTimeout, maxJitterMilliseconds: 15, pipelineDepths: []int{1, 8}, meanDelay: 60 * time.Millisecond}
-	options := localcluster.Options{Executable: r.executable, NodesPerSite: s.nodesPerSite, IsSecure: s.isSecure, MaxClockError: maxClockError,
+	options := localcluster.Options{Executable: r.executable, NodesPerSite: s.nodesPerSite, IsSecure: s.isSecure, MaxClockError: &clockError,
 		BasePort: clustertest.ReservePorts(t, localcluster.GetPortCount(maxNodeCount)),
 		Topology: clustertest.NewTopology(7, 20*time.Millisecond), StatusInterval: 10 * time.Millisecond}
 	if *outputPath != "" {
@@ -142,7 +146,8 @@ func startRun(t *testing.T, s scenario) *run {
 }
 
 func runScenario(t *testing.T, s scenario) {
-	r := startRun(t, s)
+	r := startRun(t, s, *maxClockError)
+	r.startNodeSessions = r.startKeySessions
 	r.writeInitialKeys()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer r.loadGroup.Wait()
@@ -159,10 +164,12 @@ func runScenario(t *testing.T, s scenario) {
 	r.reportCoverage()
 }
 
-// reportViolations checks the history, and saves it if -output is set.
-func (r *run) reportViolations() {
+func (r *run) reportViolations() { r.reportCheckResult(checkHistory(&r.history, *isLongMode)) }
+
+// reportCheckResult fails the test for each promise in v, and saves the history if -output is set.
+func (r *run) reportCheckResult(v violations) {
 	t := r.t
-	for promise, counterexamples := range checkHistory(&r.history, *isLongMode) {
+	for promise, counterexamples := range v {
 		t.Errorf("%d violations of %q:\n%s", len(counterexamples), promise, strings.Join(counterexamples[:min(len(counterexamples), maxPrintedViolations)], "\n"))
 	}
 	if *outputPath != "" {

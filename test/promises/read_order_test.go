@@ -29,7 +29,7 @@ func checkReadOrder(reads []*operation, v violations) {
 func TestReadsOfOneSlotAgreeOnOrderOfWrites(t *testing.T) {
 	t.Parallel()
 	const readsPerClient = 40
-	r := startRun(t, scenario{name: "read-order", nodesPerSite: 1})
+	r := startRun(t, scenario{name: "read-order", nodesPerSite: 1}, *maxClockError)
 	keys := []string{"{slot}first", "{slot}second"}
 	var group sync.WaitGroup
 	for _, node := range r.nodes {

@@ -152,6 +152,9 @@ func (r *run) runRound(kind, changingSite string) {
 		{"scale-rtt", []string{"0.5", "1.5"}[random.IntN(2)], "1"},
 		{"skew-clock", []string{"-7200000", "-400", "50", "3000", "7200000"}[random.IntN(5)], "0"},
 	} {
+		if fault[0] == "skew-clock" && r.hasRightClocks {
+			continue
+		}
 		// A degraded link causes new epochs, which prevent quiescence. skewed-restart selects its own wrong clocks.
 		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isQuiescent && kind != "skewed-restart" {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
@@ -223,6 +226,8 @@ func (r *run) runRound(kind, changingSite string) {
 		time.Sleep(r.faultDuration + detectionMargin)
 		r.addIntervals(&r.history.isolations, start, survivors[:3])
 		restore()
+	case "partner-down":
+		r.stopOnePartition(sites)
 	case "stall":
 		r.stallTarget(drawTarget(faultySites[0]), 4*r.faultDuration, 100*time.Millisecond, 20*time.Millisecond)
 		undos = append(undos, r.stopTargets("kill", faultySites[1], faultySites[2]))
@@ -255,6 +260,28 @@ func (r *run) runRound(kind, changingSite string) {
 	for _, undo := range slices.Backward(undos) {
 		undo()
 	}
+}
+
+// stopOnePartition takes the majority of one node index's partitions, for long enough that their partners suspend
+// pieces. Meanwhile it kills nodes of a partner at any number of sites, and wipes one.
+func (r *run) stopOnePartition(sites []string) {
+	indexes := r.random.Perm(max(2, r.nodesPerSite))
+	listTargets := func(sites []string, index int) (targets []string) {
+		for _, site := range sites {
+			targets = append(targets, fmt.Sprint(site, "/", index))
+		}
+		return targets
+	}
+	restore := r.stopTargets([]string{"kill", "pause"}[r.random.IntN(2)], listTargets(sites[:4+r.random.IntN(4)], indexes[0])...)
+	time.Sleep(3 * r.faultDuration)
+	partners := listTargets(shuffleElements(r.random, sites), indexes[1])
+	r.stopTargets("kill", partners[:1+r.random.IntN(len(partners))]...)()
+	time.Sleep(2 * r.faultDuration)
+	r.stopTargets("wipe", partners[0])
+	r.applyFault("start", partners[0])
+	time.Sleep(2 * r.faultDuration)
+	restore()
+	r.waitUntilReady(partners[:1])
 }
 
 // stallTarget makes target slow, by pauses that are too short for a failure timeout.
