@@ -57,7 +57,7 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 		hasToken := roundCount > 0 && slices.ContainsFunc(rounds, func(input []inputRound) bool { return input[0].flags&roundHasToken != 0 })
 		if !hasToken && roundCount > 0 && rounds[r.index][roundCount-1].flags&roundLacksKeys != 0 {
 			r.addRounds(rounds, addedCount, roundCount-1) // The repeated run finds the same keys.
-			_, err = r.runProgram(roundCount == 1)
+			_, err = r.runProgram(roundCount - 1)
 			result.HasEffect, result.Undeclared = false, sortDistinct(r.state.undeclared)
 			return result, err
 		}
@@ -70,7 +70,7 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 			result.Reply = registry.EncodeError(errInputSize)
 			return result, nil
 		}
-		if result.Reply, err = r.runProgram(roundCount == 0); err != nil || !r.state.isIncomplete {
+		if result.Reply, err = r.runProgram(roundCount); err != nil || !r.state.isIncomplete {
 			return result, err
 		}
 		if roundCount >= maxInputRounds {
@@ -116,8 +116,8 @@ func (r *pieceRun) addTimeBounds(encoded []byte) {
 
 func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }
 
-func (r *pieceRun) runProgram(isFirstRound bool) (reply []byte, err error) {
-	s := &r.state
+func (r *pieceRun) runProgram(roundCount int) (reply []byte, err error) {
+	s, isFirstRound := &r.state, roundCount == 0
 	s.isIncomplete, s.nextRound = isFirstRound, inputRound{}
 	x, err := acquireExecutor(s, order.Interval{}, r.transaction)
 	defer x.returnToPool()
@@ -146,6 +146,8 @@ func (r *pieceRun) runProgram(isFirstRound bool) (reply []byte, err error) {
 		if x.program.hasScript() && !isFirstRound {
 			s.undeclared = appendSlotKeys(s.undeclared, r.slots)
 		}
+	} else if s.isIncomplete && roundCount >= firstReadaheadRound {
+		x.readCollectionsAhead(roundCount)
 	}
 	if s.isIncomplete {
 		x.events.buffer.DiscardEvents()

@@ -59,8 +59,12 @@ func (s *pieceState) findRow(storageKey []byte, needsValue bool) inputRow {
 		}
 	}
 	row := s.readOwnRow(storageKey, needsValue)
-	s.rows[string(storageKey)], s.nextRound.rows = row, append(s.nextRound.rows, row)
+	s.addOwnRow(row)
 	return row
+}
+
+func (s *pieceState) addOwnRow(row inputRow) {
+	s.rows[string(row.storageKey)], s.nextRound.rows = row, append(s.nextRound.rows, row)
 }
 
 // readOwnRow uses only Get, whose result does not depend on how the State holds a long value.
