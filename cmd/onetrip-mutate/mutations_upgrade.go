@@ -26,4 +26,7 @@ var upgradeMutations = []mutation{
 	{"rule U4: a minority converts the data of an earlier release", "cluster/upgrade/start.go",
 		"len(answers) >= knowledge", "len(answers)+1 >= knowledge",
 		"testing/nodesim.TestEarlierReleaseIsFencedOnlyWithMajority"},
+	{"rule U5: a restore accepts the next row format", "storage/rowformat/cluster_version.go",
+		"format.SelectVersion(clusterVersion) {", "format.SelectVersion(clusterVersion)+1 {",
+		"storage/rowformat.TestClusterVersionBoundsRowFormats"},
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -153,7 +154,11 @@ func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duratio
 		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy")
 	}
 	var rows []rowformat.Row
-	if _, err := rowstream.Read(stream, func(row rowformat.Row) error { rows = append(rows, row.Clone()); return nil }); err != nil {
+	addRow := func(row rowformat.Row) error {
+		rows = append(rows, row.Clone())
+		return row.CheckClusterVersion(version.GetActive())
+	}
+	if _, err := rowstream.Read(stream, addRow); err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(rows, func(a, b rowformat.Row) int { return cmp.Compare(a.GetSlot(), b.GetSlot()) })

@@ -20,6 +20,12 @@ var (
 	// Payload also selects the commands, the rules of execution and the row formats of a proposal.
 	Payload = New("payload", 3, 8)
 
+	// The highest version of each kind of row. A restore refuses a higher one.
+	RecordRow  = New("record row", 1, 5)
+	TokenRow   = New("token row", 1, 2)
+	GarbageRow = New("garbage row", 1, 1)
+	HorizonRow = New("horizon row", 1, 1)
+
 	// In the log and the stores.
 	LogRecord          = New("replica log record", 2, 5)
 	LogManifest        = New("log manifest", 1, 1)

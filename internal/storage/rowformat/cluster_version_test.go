@@ -1,0 +1,21 @@
+package rowformat
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/platform/formats"
+)
+
+func TestClusterVersionBoundsRowFormats(t *testing.T) {
+	for kind, highestVersion := range map[byte]uint8{
+		RowRecord: collectionRecordVersion, RowToken: digestTokenVersion, RowCompactToken: digestTokenVersion,
+		RowGarbage: rowVersion, RowHorizon: rowVersion,
+	} {
+		for formatVersion := uint8(rowVersion); formatVersion <= highestVersion+1; formatVersion++ {
+			row := Row{StorageKey: []byte{kind}, Value: []byte{formatVersion<<4 | 0xf}}
+			if err := row.CheckClusterVersion(formats.MaxCluster); (err != nil) != (formatVersion > highestVersion) {
+				t.Errorf("version %d of row kind %d gave %v, expected an error only above %d", formatVersion, kind, err, highestVersion)
+			}
+		}
+	}
+}
