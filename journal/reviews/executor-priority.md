@@ -9,7 +9,7 @@ This covers ecaf3344, 4f8f735b, 1e47b134, 337cf739 and 52b4523e. It found no wro
 | Race detector: three sites, 600 writes a second and pipelines of 800 commands, 70 s; then two partitions with 10% carts, 30 s | No report; equal digests |
 | Seven sites, 21,000 writes a second for 30 s, load average about 75 | 5% `-OVERLOADED`, no other error, equal digests. An earlier run's 2,800 `-NOQUORUM` and `-UNKNOWN` remain unexplained |
 
-Retries across releases and the copying of frames were only read.
+Retries across releases and the copying of frames were only read. The review missed that 337cf739 and 52b4523e made `TestSlowestSiteCommitsDuringABulkLoadElsewhere` fail. Both were reverted after these runs.
 
 ## Changed tests
 
