@@ -12,7 +12,7 @@ It got both without the pause, and with the roles of the two nodes exchanged. `T
 | Read the setting before dropping an event | A round trip delays the feed whenever a pattern matches a disabled class |
 | Order the setting before later writes in every partition's feed | Correct, but it needs a new operation on all partitions |
 
-`FuzzRedisStreamInfo` executed 2,960 inputs in 12 s with `-fuzzminimizetime 10x`. By default Go minimizes each new input for up to 60 s.
+`FuzzRedisStreamInfo` executed 2,960 to 11,918 inputs in each of three runs of 12 s. An earlier run had only 10, which I could not reproduce.
 
 ## Histories
 
