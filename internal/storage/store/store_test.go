@@ -169,7 +169,9 @@ func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64, wrapSt
 		return nil
 	})
 	testutil.RequireNoError(t, runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
-		for version := range byte(16) {
+		// Any 6 consecutive batches exceed minUnflushedBytes, so a flush has at most 7 however late its goroutine runs.
+		// 24 batches therefore cause at least 4 flushes, and each one's first image has the state before it.
+		for version := range byte(24) {
 			applyVersion(wrapStore(s), version, []int{1000, 2000, 2000, 10000}[version%4])
 		}
 	}))
