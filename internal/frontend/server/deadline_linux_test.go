@@ -102,13 +102,16 @@ func newDeadlineBackend(deadlines chan time.Time, callbacks manualBackend) Backe
 func TestInputPastItsDeadlineIsRefusedWithoutCompiling(t *testing.T) {
 	client := startServerWithMaxWait(t, newMemoryBackend(), 0).connectClient()
 	padding := "ECHO " + strings.Repeat("x", arrivalMarkBytes)
+	key, attemptCount := "", 0
 	waitUntil(t, "a pipeline arrives as one backlog", func() bool {
-		client.sendCommands(padding, "MULTI", "SET a 1", "SET b 1", "EXEC", "SET a 1 NX XX")
+		attemptCount++
+		key = fmt.Sprint("{a}", attemptCount) // An attempt that is not refused may write its key.
+		client.sendCommands(padding, "MULTI", "SET "+key+" 1", "SET b 1", "EXEC", "SET "+key+" 1 NX XX")
 		client.expectReplies("x...", "OK", "QUEUED", "...")
 		execReply, setReply := client.readReply(), client.readReply()
 		return strings.HasPrefix(execReply, "OVERLOADED") && strings.HasPrefix(setReply, "OVERLOADED")
 	})
-	client.runScript("GET a => nil")
+	client.runScript("GET " + key + " => nil")
 }
 
 // The second pipeline arrives while the first waits for its WATCH, and then waits for its own.
