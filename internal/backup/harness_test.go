@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -117,7 +118,27 @@ func requireEqualLines(t *testing.T, actual, expected []string) {
 // interceptResponses returns options that reach the first node through a proxy. It calls intercept, one call
 // at a time, before it passes on a successful response to a request for path.
 func (c *testCluster) interceptResponses(path string, intercept func(*http.Response)) Options {
-	options := c.getOptions(0)
+	return c.addResponseProxy(c.getOptions(0), path, intercept)
+}
+
+// disableFailover returns options whose retries all go to options.Client.Address. Otherwise one failed request
+// moves the transfer to another node, and the later requests bypass a proxy at that address.
+func (c *testCluster) disableFailover(options Options) Options {
+	return c.addResponseProxy(options, "/data/target", func(response *http.Response) {
+		var target admin.DataTarget
+		var body bytes.Buffer
+		decodeErr := json.NewDecoder(response.Body).Decode(&target)
+		target.AdminAddresses = nil
+		if errors.Join(decodeErr, response.Body.Close(), json.NewEncoder(&body).Encode(target)) != nil {
+			response.StatusCode = http.StatusBadGateway
+		}
+		response.Body, response.ContentLength = io.NopCloser(&body), int64(body.Len())
+		response.Header.Del("Content-Length")
+	})
+}
+
+// addResponseProxy is interceptResponses for the server at options.Client.Address.
+func (c *testCluster) addResponseProxy(options Options, path string, intercept func(*http.Response)) Options {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: options.Client.Address})
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	var mutex sync.Mutex

@@ -156,9 +156,18 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 	placeHold := func(c *testCluster, tag string) {
 		c.runCommands([]any{"SET", tag + "stock", -1}, []any{"SET", tag + "seat", "held", "EX", 3600}, []any{"ONEXPIRE", tag + "seat", tag + "stock", 1})
 	}
-	importDuringHold := func(c *testCluster, tag, lines string) error {
+	importDuringHold := func(c *testCluster, tag, lines string, failingPaths ...string) error {
 		placeOnce := sync.OnceFunc(func() { placeHold(c, tag) })
 		options := c.interceptResponses("/data/write", func(*http.Response) { placeOnce() })
+		for _, path := range failingPaths {
+			responseCount := 0
+			options = c.addResponseProxy(options, path, func(response *http.Response) {
+				if responseCount++; responseCount%2 == 1 {
+					response.StatusCode = http.StatusBadGateway
+				}
+			})
+		}
+		options = c.disableFailover(options)
 		_, err := importFileWithOptions(c.t.Context(), ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, writeInput(c.t, lines))
 		return err
 	}
@@ -173,10 +182,17 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 		testutil.RequireError(t, importDuringHold(c, "{b}", buildStockLine("b")), "1 keys")
 	})
 
+	shared.runSubtest("requests are retried after lost responses", func(t *testing.T, c *testCluster) {
+		testutil.RequireError(t, importDuringHold(c, "{d}", buildLines("sold", "{d}seat"), "/data/key-count", "/data/write"), "1 keys")
+		c.runCommands([]any{"PEXPIRE", "{d}seat", 0})
+		c.expectReply("0", "GET", "{d}stock")
+		testutil.RequireError(t, importDuringHold(c, "{e}", buildStockLine("e"), "/data/key-count", "/data/write"), "1 keys")
+	})
+
 	shared.runSubtest("the hold is placed before the import resumes", func(t *testing.T, c *testCluster) {
 		path, writeCount := writeInput(t, buildStockLine("c")), 0
 		c.interruptTransfer(func() bool { writeCount++; return writeCount == 2 }, func(ctx context.Context, options Options) error {
-			_, err := importFile(ctx, options, path, io.Discard)
+			_, err := importFile(ctx, c.disableFailover(options), path, io.Discard)
 			return fmt.Errorf("run the same command again: %w", err)
 		})
 		placeHold(c, "{c}")
