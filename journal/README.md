@@ -119,6 +119,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [RENAME, INCRBYFLOAT, KEYS, TIME, ROLE and WAIT](design/small-commands.md)
 - [Sorted layers instead of Pebble](design/sorted-layers.md)
 - [Epochs under static cuts](design/static-cuts.md)
+- [Stolen time at every site](design/stolen-time.md)
 - [The store and the overlay](design/store-and-overlay.md)
 - [The store with a full cache](design/store-steady-state.md)
 - [Streams](design/streams.md)
@@ -150,6 +151,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
+- [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
+- [Review of the seal conditions and the varying request timeout](reviews/failover-and-request-timeout.md)
 - [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
@@ -162,6 +165,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
 - [Review of the rollback rules](reviews/review-of-rollback-rules.md)
 - [Review of the storage and execution changes](reviews/review-of-storage-changes.md)
+- [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
@@ -169,6 +173,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the sorted layers and of transfers by difference](reviews/sorted-layers.md)
 - [Review of the status page and the health](reviews/status-page-and-health.md)
 - [Review of the compaction fix, change files and object reuse](reviews/storage-and-reuse.md)
+- [Review of streams, pub/sub and keyspace notifications](reviews/streams-and-pubsub.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)

@@ -1,5 +1,7 @@
 # Stolen time at every site
 
+**This is not in the product.** It is commit f6eeb225, which 295170f5 removes: no whole node simulation has passed with it, no second engineer has tested it, and its own test is marginal. Revert that commit to continue.
+
 ## Problem
 
 [Seven shared machines](../reviews/seven-machines.md) refused 12 to 35% of one share while processors idled.
