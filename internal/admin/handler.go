@@ -7,12 +7,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
 
@@ -65,17 +67,20 @@ type Handler struct {
 	RefusesHostNames bool
 	// GetBootstrap returns the node's DataTarget.Bootstrap. If it is nil, the node has none.
 	GetBootstrap func() string
+	// Audit receives the logins, refusals and actions. NewHandler sets one without output.
+	Audit *audit.Log
 
 	mux http.ServeMux
 }
 
 // NewHandler returns the API of node with further routes.
 func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handler {
-	h := &Handler{}
+	h := &Handler{Audit: audit.New(slog.New(slog.DiscardHandler))}
 	for _, route := range append(listBuiltInRoutes(node, metrics), routes...) {
-		limited := http.MaxBytesHandler(route.Handler, cmp.Or(route.MaxBodyBytes, maxRequestBytes))
+		limited := http.MaxBytesHandler(h.auditActions(route), cmp.Or(route.MaxBodyBytes, maxRequestBytes))
 		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
-			if err := h.authorizeRequest(request, route.Access); err != nil {
+			err := h.authorizeRequest(request, route.Access)
+			if h.auditAccess(request, route.Access, err); err != nil {
 				refuseRequest(writer, err)
 				return
 			}
@@ -142,17 +147,20 @@ func newVerifyHandler(node Node) http.HandlerFunc {
 	}
 }
 
+func getErrorStatus(err error) int {
+	for sentinel, status := range errorStatuses {
+		if errors.Is(err, sentinel) {
+			return status
+		}
+	}
+	return http.StatusInternalServerError
+}
+
 // writeResponse writes err as text, a nil document as "ok", and any other as JSON.
 func writeResponse(writer http.ResponseWriter, document any, err error) {
 	switch {
 	case err != nil:
-		status := http.StatusInternalServerError
-		for sentinel, sentinelStatus := range errorStatuses {
-			if errors.Is(err, sentinel) {
-				status = sentinelStatus
-			}
-		}
-		http.Error(writer, err.Error(), status)
+		http.Error(writer, err.Error(), getErrorStatus(err))
 	case document == nil:
 		_, _ = fmt.Fprintln(writer, "ok")
 	default:

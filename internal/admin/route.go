@@ -38,6 +38,7 @@ func NewJSONRoute[Request, Response any](pattern string, access Access, serve fu
 			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
 			return
 		}
+		setAuditDetail(writer, body)
 		document, err := serve(request.Context(), body)
 		writeResponse(writer, document, err)
 	})}

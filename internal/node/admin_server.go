@@ -35,6 +35,7 @@ func (n *node) newAdminHandler() *admin.Handler {
 	handler := admin.NewHandler(n, n.metrics, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.Users, n.access.Identity == nil && !n.access.IsInsecure
 	handler.GetBootstrap = n.views.FormatBootstrap
+	handler.Audit = n.auditLog
 	return handler
 }
 

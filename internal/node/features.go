@@ -53,7 +53,7 @@ func (f *features) addTask(task func(context.Context)) { f.tasks = append(f.task
 // setUpFeatures creates each feature after those that it uses; a closure refers to a later one. It runs before any
 // listener accepts a connection.
 func (n *node) setUpFeatures() {
-	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger)...)
+	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger, n.auditLog)...)
 	n.reporter = report.New(reportSource{n}, reportSource{n}, n.monitor, n.metrics.Partitions.Totals)
 	n.setUpSlots()
 	n.setUpMembership()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -47,6 +48,7 @@ type node struct {
 	monitor         *clock.Monitor
 	clockChecker    *clockcheck.Checker
 	router          *router.Router
+	auditLog        *audit.Log
 	server          *server.Server
 	feeds           *feedsource.Service
 	pubSub          *pubsub.Hub
@@ -81,6 +83,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 	if err != nil {
 		return err
 	}
+	defer n.auditLog.WriteSummary()
 	n.metrics.MustRegister(collectors...)
 	return n.serveListeners(ctx, listeners[0], listeners[1], adminServer)
 }
@@ -88,6 +91,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, views: &view.Holder{Self: self, ClusterVersions: host.ClusterVersions}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
+	n.auditLog = audit.New(logger)
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {

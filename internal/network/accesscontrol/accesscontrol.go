@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
@@ -39,19 +40,19 @@ func LoadCredentials(cluster *config.Cluster, nodeName string) (access Credentia
 }
 
 // BuildReloadTasks returns the tasks that reload the certificate and the users, and registers their metrics.
-func (a Credentials) BuildReloadTasks(registerer prometheus.Registerer, logger *slog.Logger) (tasks []func(context.Context)) {
+func (a Credentials) BuildReloadTasks(registerer prometheus.Registerer, logger *slog.Logger, auditLog *audit.Log) (tasks []func(context.Context)) {
 	identity, users := a.Identity, a.Users
 	if a.IsInsecure && (identity == nil || users == nil) {
 		logger.Warn("insecure = true: the addresses are not fully protected", "has_tls", identity != nil, "has_users", users != nil)
 	}
 	if identity != nil {
-		tasks = append(tasks, newReloadTask(registerer, logger, "certificate", identity.Reload, identity.ListFiles()...))
+		tasks = append(tasks, newReloadTask(registerer, logger, auditLog, "certificate", identity.Reload, identity.ListFiles()...))
 		registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "onetrip_certificate_expiry_timestamp_seconds", Help: "When the node's certificate or its CA expires, in Unix time.",
 		}, func() float64 { return float64(identity.GetExpiryTime().Unix()) }))
 	}
 	if users != nil {
-		tasks = append(tasks, newReloadTask(registerer, logger, "users", a.reloadUsers, a.configPath))
+		tasks = append(tasks, newReloadTask(registerer, logger, auditLog, "users", a.reloadUsers, a.configPath))
 		registerer.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "onetrip_login_failures_total", Help: "Failed logins at the client and admin addresses.",
 		}, func() float64 { return float64(users.GetFailureCount()) }))
@@ -73,7 +74,7 @@ func (a Credentials) reloadUsers() error {
 }
 
 // newReloadTask returns a task that calls reload whenever one of the files has changed, until it succeeds.
-func newReloadTask(registerer prometheus.Registerer, logger *slog.Logger, subject string, reload func() error, paths ...string) func(context.Context) {
+func newReloadTask(registerer prometheus.Registerer, logger *slog.Logger, auditLog *audit.Log, subject string, reload func() error, paths ...string) func(context.Context) {
 	hasFailed := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "onetrip_reload_failed", Help: "1 if the last reload failed, so that the previous state is in use.",
 		ConstLabels: prometheus.Labels{"subject": subject},
@@ -91,13 +92,16 @@ func newReloadTask(registerer prometheus.Registerer, logger *slog.Logger, subjec
 			if !isNewResult {
 				continue
 			}
+			event := audit.Event{Kind: audit.KindAction, Action: "reload " + subject, Outcome: audit.OutcomeOK}
 			if err != nil {
+				event.Outcome = "failed"
 				hasFailed.Set(1)
 				logger.Error("reload failed; the previous state stays in use", "subject", subject, "error", err)
 			} else {
 				hasFailed.Set(0)
 				logger.Info("loaded", "subject", subject)
 			}
+			auditLog.RecordEvent(event)
 		}
 	}
 }

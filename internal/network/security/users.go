@@ -97,6 +97,9 @@ func (u *Users) Replace(users []config.User) {
 // GetFailureCount returns the number of logins that have failed.
 func (u *Users) GetFailureCount() uint64 { return u.failureCount.Load() }
 
+// HasUser reports whether an account has this name.
+func (u *Users) HasUser(name string) bool { return (*u.accounts.Load())[name] != nil }
+
 // FindVerified returns the account if Authenticate has accepted this password before, and otherwise nil.
 // It never blocks.
 func (u *Users) FindVerified(name string, password Password) *Account {
