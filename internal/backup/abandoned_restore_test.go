@@ -51,6 +51,7 @@ func (c *testCluster) waitForRestoreRefusal() {
 }
 
 func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {
+	runInParallel(t)
 	c, backupDirectory := prepareHalfRestoredCluster(t)
 	c.ApplyFault("start", "site0", "site1", "site2")
 	c.waitForRestoreRefusal()
@@ -71,6 +72,7 @@ func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {
 }
 
 func TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
+	runInParallel(t)
 	for name, isWiped := range map[string]bool{"at an upgraded node": false, "at an empty node": true} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := prepareHalfRestoredCluster(t)
@@ -96,6 +98,7 @@ func TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
 }
 
 func TestSalvageWithoutSlotZeroOmitsLegacyRestore(t *testing.T) {
+	runInParallel(t)
 	c, backupDirectory := prepareHalfRestoredCluster(t)
 	startSurvivor := func() (survivors []admin.Survivor) {
 		c.ApplyFault("start", "site0/1")
@@ -127,6 +130,7 @@ func TestSalvageWithoutSlotZeroOmitsLegacyRestore(t *testing.T) {
 
 // A raised phase would refuse clients permanently, although every row of the backup is present.
 func TestUpgradeDoesNotReopenCompleteRestore(t *testing.T) {
+	runInParallel(t)
 	for name, completeJob := range map[string]func(*job){
 		"IsFinished": func(j *job) { j.IsFinished = true },
 		"IsLoaded":   func(j *job) { j.Progress.IsLoaded = true },

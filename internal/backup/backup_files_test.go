@@ -29,6 +29,7 @@ func (r *directoryRecorder) OpenDir(path string) (vfs.File, error) {
 }
 
 func TestBackupFilesAreDurablePrivateAndRemovedAfterFailure(t *testing.T) {
+	runInParallel(t)
 	options, root := startCluster(t, 1).getOptions(0), t.TempDir()
 	directory, recorder := filepath.Join(root, "backups", "today"), &directoryRecorder{FS: vfs.Default, failureIndex: -1}
 	options.directories = recorder

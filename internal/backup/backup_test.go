@@ -98,7 +98,7 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 
 	// The tenth stream breaks in the middle, and the node that the backup was given dies.
 	responseCount := 0
-	options := source.interceptResponses("/data/read", func(response *http.Response) {
+	options := source.interceptResponsesUntilFailover("/data/read", func(response *http.Response) {
 		if responseCount++; responseCount == 10 {
 			response.Body = struct {
 				io.Reader
@@ -116,7 +116,7 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 
 	target := startCluster(t, 3)
 	responseCount = 0
-	_, err = RestoreBackup(t.Context(), target.interceptResponses("/data/write", func(response *http.Response) {
+	_, err = RestoreBackup(t.Context(), target.interceptResponsesUntilFailover("/data/write", func(response *http.Response) {
 		if responseCount++; responseCount == 10 {
 			response.StatusCode = http.StatusBadGateway
 			target.ApplyFault("kill", "site0/0")
@@ -188,6 +188,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 }
 
 func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	commands := buildSetCommands("key", 500)
 	c.runCommands(commands...)
@@ -265,6 +266,7 @@ func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 }
 
 func TestSalvageReadsTheLastDiskAndFillsInALostPartition(t *testing.T) {
+	runInParallel(t)
 	source := startCluster(t, 2)
 	source.runCommands(buildSetCommands("key", 500)...)
 	earlier := t.TempDir()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCopiedRefundsStayBoundToTheirCounters(t *testing.T) {
+	runInParallel(t)
 	source, directory := startCluster(t, 1), t.TempDir()
 	source.runCommands([]any{"SET", "{a}hold", "ann"})
 	for _, counter := range []string{"{a}kept", "{a}replaced-before", "{a}deleted-before", "{a}replaced-after"} {
@@ -27,6 +28,7 @@ func TestCopiedRefundsStayBoundToTheirCounters(t *testing.T) {
 }
 
 func TestImportedBoundRefundsRecreateNoExpiredCounter(t *testing.T) {
+	runInParallel(t)
 	c, past := startCluster(t, 1), time.Now().Add(-time.Hour)
 	lines := fmt.Sprintf(`{"key":"{a}stock","value":"0","expires_at_ms":%d}`+"\n", past.UnixMilli()) + buildHoldLines("a", 600, past.Add(time.Minute)) +
 		`{"key":"{a}open","value":"ann","on_expire":[{"counter":"{a}stock","amount":1}]}` + "\n" + buildStockLine("b") + buildHoldLines("b", 600, past)

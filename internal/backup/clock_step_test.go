@@ -41,6 +41,7 @@ func (c *testCluster) waitForNodeFiles(name string) {
 }
 
 func TestTransfersDuringAndAfterAClockStepKeepRemainingTimes(t *testing.T) {
+	runInParallel(t)
 	for _, isAccepted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isAccepted=", isAccepted), func(t *testing.T) {
 			source, target, directory := startCluster(t, 1), startCluster(t, 1), t.TempDir()
@@ -79,6 +80,7 @@ func (c *testCluster) runDuringReads(action func()) Options {
 }
 
 func TestTransfersSpanAClockStepButNotItsAcceptance(t *testing.T) {
+	runInParallel(t)
 	const holdCount, holdDuration = 100, time.Hour
 	for _, isExport := range []bool{false, true} {
 		t.Run(fmt.Sprint("isExport=", isExport), func(t *testing.T) {

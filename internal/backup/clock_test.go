@@ -16,8 +16,6 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/localcluster"
-	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -32,7 +30,7 @@ func startSkewedCluster(t *testing.T, nodesPerSite int, skewMilliseconds string,
 		c.ApplyFault("start", "site0", "site2")
 		return c
 	}
-	c := &testCluster{clustertest.Start(t, localcluster.Options{NodesPerSite: nodesPerSite, Topology: clustertest.NewTopology(5, 10*time.Millisecond)}), t}
+	c := startSites(t, 5, nodesPerSite)
 	c.runCommands([]any{"DEL", "{a}absent"}, []any{"DEL", "{b}absent"})
 	c.ApplyFault("power-off", "site0", "site1", "site2", "site3", "site4")
 	for _, node := range c.GetFile().Nodes {
@@ -70,10 +68,12 @@ func (c *testCluster) expectRemainingTime(key string, maxRemaining time.Duration
 }
 
 func TestTransfersFromAnOpenIntervalKeepEveryDeadline(t *testing.T) {
+	runInParallel(t)
 	checkTransferredDeadlines(t, true)
 }
 
 func TestTransfersAfterARestartWithSkewKeepEveryDeadline(t *testing.T) {
+	runInParallel(t)
 	checkTransferredDeadlines(t, false)
 }
 
@@ -125,7 +125,8 @@ func (c *testCluster) readBackupStart() (start order.Uptime) {
 }
 
 func TestBackupAdvancesTheStartOfAProvisionalDeadline(t *testing.T) {
-	source := &testCluster{clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(5, 10*time.Millisecond)}), t}
+	runInParallel(t)
+	source := startSites(t, 5, 1)
 	source.runCommands([]any{"SET", "hold", 1})
 	// No holdover survives the reboot, and no three of the four clocks agree.
 	source.ApplyFault("power-off", "site0", "site1", "site2", "site3", "site4")
@@ -145,10 +146,12 @@ func TestBackupAdvancesTheStartOfAProvisionalDeadline(t *testing.T) {
 }
 
 func TestSalvageAtAWrongWallClockKeepsEveryDeadline(t *testing.T) {
+	runInParallel(t)
 	checkSalvagedDeadlines(t, false)
 }
 
 func TestSalvageFromAnOpenIntervalKeepsEveryDeadline(t *testing.T) {
+	runInParallel(t)
 	checkSalvagedDeadlines(t, true)
 }
 
@@ -189,6 +192,7 @@ func checkSalvagedDeadlines(t *testing.T, isOpen bool) {
 }
 
 func TestTransfersIgnoreTheWallClockOfAStartingNode(t *testing.T) {
+	runInParallel(t)
 	source, target := startCluster(t, 1), startCluster(t, 1)
 	source.runCommands([]any{"SET", "restored", 1, "EX", 3600})
 	directory := t.TempDir()
@@ -201,7 +205,7 @@ func TestTransfersIgnoreTheWallClockOfAStartingNode(t *testing.T) {
 		target.ApplyFault("start", "site0")
 		waitUntil(t, func() error { return target.getOptions(0).Client.CheckHealth(t.Context()) })
 		startOthers := sync.OnceFunc(func() { target.ApplyFault("start", "site1", "site2") })
-		return target.interceptResponses("/data/target", func(*http.Response) { startOthers() })
+		return target.interceptResponsesUntilFailover("/data/target", func(*http.Response) { startOthers() })
 	}
 	_, err = RestoreBackup(t.Context(), restartTarget(), directory)
 	testutil.RequireNoError(t, err)
@@ -226,6 +230,7 @@ func extractLateClockBackup(t *testing.T) (directory string) {
 }
 
 func TestRestoreDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
+	runInParallel(t)
 	const expectedDeadline = 7_000_000_000 + 5*365*24*3600
 	target := startCluster(t, 1)
 	_, err := RestoreBackup(t.Context(), target.getOptions(0), extractLateClockBackup(t))

@@ -12,7 +12,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -139,7 +138,7 @@ func TestCollectionsSurviveMigrationSnapshotBackupAndSalvage(t *testing.T) {
 // salvageFirstSite waits until all replicas have equal digests, kills the other sites, and salvages site0.
 func (c *testCluster) salvageFirstSite() (directory string) {
 	waitUntil(c.t, func() error {
-		output, err := exec.CommandContext(c.t.Context(), clustertest.BuildExecutable(c.t), "verify", "--address", c.getOptions(0).Client.Address).CombinedOutput()
+		output, err := exec.CommandContext(c.t.Context(), c.executable, "verify", "--address", c.getOptions(0).Client.Address).CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, output)
 		}

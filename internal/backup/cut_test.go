@@ -94,7 +94,7 @@ func TestBackupHasWholeTransfersAcrossPartitions(t *testing.T) {
 
 	killNode := sync.OnceFunc(func() { source.ApplyFault("kill", "site0/0") })
 	counts = load.getCounts(t)
-	_, err := CreateBackup(t.Context(), source.interceptResponses("/data/read", func(*http.Response) { killNode() }), directory)
+	_, err := CreateBackup(t.Context(), source.interceptResponsesUntilFailover("/data/read", func(*http.Response) { killNode() }), directory)
 	testutil.RequireNoError(t, err)
 	load.stopLoad()
 	testutil.RequireNoError(t, source.Stop())
@@ -110,6 +110,7 @@ func TestBackupHasWholeTransfersAcrossPartitions(t *testing.T) {
 }
 
 func TestTransferStartsAgainAfterItsCutIsLost(t *testing.T) {
+	runInParallel(t)
 	c, directory := startCluster(t, 1), t.TempDir()
 	c.runCommands(buildSetCommands("key", 1000)...)
 	expected := c.exportLines("")
@@ -128,7 +129,7 @@ func TestTransferStartsAgainAfterItsCutIsLost(t *testing.T) {
 		c.ApplyFault("kill", "site0", "site1", "site2")
 		c.ApplyFault("start", "site0", "site1", "site2")
 	})
-	_, err = CreateBackup(t.Context(), c.interceptResponses("/data/read", func(*http.Response) { restartNodes() }), directory)
+	_, err = CreateBackup(t.Context(), c.interceptResponsesUntilFailover("/data/read", func(*http.Response) { restartNodes() }), directory)
 	testutil.RequireNoError(t, err)
 	manifest, err := CheckBackup(t.Context(), directory, io.Discard)
 	if testutil.RequireNoError(t, err); manifest.KeyCount != int64(len(expected)) {

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestExportToFileIsWholeOrInvalid(t *testing.T) {
+	runInParallel(t)
 	const lineBytes = 128 // so that every block ends with a line
 	c := startCluster(t, 1)
 	var commands [][]any
@@ -27,7 +27,7 @@ func TestExportToFileIsWholeOrInvalid(t *testing.T) {
 	runScript := func(script string) (path string, err error) {
 		path = filepath.Join(t.TempDir(), "keys.jsonl")
 		script = strings.ReplaceAll(script, "EXPORT", `"$0" export --address "$1"`)
-		return path, exec.CommandContext(t.Context(), "sh", "-c", script, clustertest.BuildExecutable(t), c.getOptions(0).Client.Address, path).Run()
+		return path, exec.CommandContext(t.Context(), "sh", "-c", script, c.executable, c.getOptions(0).Client.Address, path).Run()
 	}
 	for _, redirection := range []string{">", ">>"} {
 		path, err := runScript(`ulimit -f 4; EXPORT ` + redirection + ` "$2"`)
@@ -44,11 +44,12 @@ func TestExportToFileIsWholeOrInvalid(t *testing.T) {
 }
 
 func TestConcurrentExportsToOneFileKeepEveryLine(t *testing.T) {
+	runInParallel(t)
 	c, path := startCluster(t, 1), filepath.Join(t.TempDir(), "keys.jsonl")
 	c.runCommands([]any{"SET", "a", "free"}, []any{"SET", "b", "free"})
 	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	testutil.RequireNoError(t, err)
-	second := exec.CommandContext(t.Context(), "sh", "-c", `exec "$0" export --address "$1" --prefix b >> "$2"`, clustertest.BuildExecutable(t), c.getOptions(0).Client.Address, path)
+	second := exec.CommandContext(t.Context(), "sh", "-c", `exec "$0" export --address "$1" --prefix b >> "$2"`, c.executable, c.getOptions(0).Client.Address, path)
 	var secondErr error
 	finished := make(chan struct{})
 	_, err = Export(t.Context(), c.suspendBefore(func(r recordedRequest) bool { return r.isPostTo("/data/read") }, func() {

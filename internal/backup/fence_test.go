@@ -45,7 +45,7 @@ func (r recordedRequest) isChunk() bool {
 }
 
 // interceptRequests returns options that reach the first node through a proxy. It calls intercept, one call at a time,
-// before each request, and answers with status 502 instead if that returns false.
+// before each request, and answers with status 502 instead if that returns false. No retry bypasses the proxy.
 func (c *testCluster) interceptRequests(intercept func(recordedRequest) (shouldForward bool)) Options {
 	options := c.getOptions(0)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: options.Client.Address})
@@ -67,7 +67,7 @@ func (c *testCluster) interceptRequests(intercept func(recordedRequest) (shouldF
 	}))
 	c.t.Cleanup(server.Close)
 	options.Client.Address = server.Listener.Addr().String()
-	return options
+	return c.disableFailover(options)
 }
 
 // suspendBefore returns options that call action before the first request for which isSelected holds.
@@ -145,6 +145,7 @@ func findNeighborKey(name string) string {
 }
 
 func TestSupersededImportWritesNothing(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	for _, key := range []string{"same path", "another path"} {
 		shared.runSubtest("a delayed chunk, and a corrected file at "+key, func(t *testing.T, c *testCluster) {
@@ -183,6 +184,7 @@ func (c *testCluster) createOrderBackup() (directory string) {
 }
 
 func TestOvertakenRestoreWritesNothing(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	directory := shared.createOrderBackup()
 	for name, isSelected := range map[string]func(recordedRequest) bool{
@@ -214,6 +216,7 @@ func TestOvertakenRestoreWritesNothing(t *testing.T) {
 }
 
 func TestDelayedRequestsOfFinishedRestoreHaveNoEffect(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	var mutex sync.Mutex
 	var requests []recordedRequest
@@ -237,6 +240,7 @@ func TestDelayedRequestsOfFinishedRestoreHaveNoEffect(t *testing.T) {
 }
 
 func TestTransferNeverContinuesInAnotherCluster(t *testing.T) {
+	runInParallel(t)
 	c, other := startCluster(t, 1), startCluster(t, 1)
 	other.runCommands([]any{"SET", "key", "other"})
 	// The first node describes the cluster and fails. The other cluster has taken over the next address.
@@ -263,6 +267,7 @@ func TestTransferNeverContinuesInAnotherCluster(t *testing.T) {
 }
 
 func TestTransfersRefuseClusterWithRestoreInAnyStep(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	directory := c.createOrderBackup()
 	isRead := func(r recordedRequest) bool { return r.isPostTo("/data/read") }

@@ -29,14 +29,25 @@ import (
 
 const waitTimeout = time.Minute
 
-// testCluster has three sites.
+// runInParallel is the first call of a test whose clusters are mostly idle. Tests that saturate a cluster stay sequential.
+var runInParallel = clustertest.NewParallelLimit(8).RunInParallel
+
 type testCluster struct {
 	*clustertest.Cluster
-	t *testing.T
+	t          *testing.T
+	executable string
+	// sourcePassword is the value of REDISCLI_AUTH for runExecutable.
+	sourcePassword string
 }
 
+// startCluster starts three sites.
 func startCluster(t *testing.T, nodesPerSite int) *testCluster {
-	return &testCluster{clustertest.Start(t, localcluster.Options{NodesPerSite: nodesPerSite}), t}
+	return startSites(t, 3, nodesPerSite)
+}
+
+func startSites(t *testing.T, siteCount, nodesPerSite int) *testCluster {
+	options := localcluster.Options{NodesPerSite: nodesPerSite, Topology: clustertest.NewTopology(siteCount, 10*time.Millisecond), Executable: clustertest.BuildExecutable(t)}
+	return &testCluster{Cluster: clustertest.Start(t, options), t: t, executable: options.Executable}
 }
 
 func waitUntil(t *testing.T, check func() error) {
@@ -116,8 +127,13 @@ func requireEqualLines(t *testing.T, actual, expected []string) {
 }
 
 // interceptResponses returns options that reach the first node through a proxy. It calls intercept, one call
-// at a time, before it passes on a successful response to a request for path.
+// at a time, before it passes on a successful response to a request for path. No retry bypasses the proxy.
 func (c *testCluster) interceptResponses(path string, intercept func(*http.Response)) Options {
+	return c.disableFailover(c.interceptResponsesUntilFailover(path, intercept))
+}
+
+// interceptResponsesUntilFailover is interceptResponses for a test in which the transfer must continue at another node.
+func (c *testCluster) interceptResponsesUntilFailover(path string, intercept func(*http.Response)) Options {
 	return c.addResponseProxy(c.getOptions(0), path, intercept)
 }
 
@@ -177,7 +193,8 @@ func (c *testCluster) interruptTransfer(shouldInterrupt func() bool, run func(co
 func (c *testCluster) runExecutable(expectedStatus int, arguments ...string) string {
 	c.t.Helper()
 	arguments = append(arguments, "--address", c.getOptions(0).Client.Address)
-	process := exec.CommandContext(c.t.Context(), clustertest.BuildExecutable(c.t), arguments...)
+	process := exec.CommandContext(c.t.Context(), c.executable, arguments...)
+	process.Env = append(process.Environ(), "REDISCLI_AUTH="+c.sourcePassword)
 	output, err := process.CombinedOutput()
 	if process.ProcessState.ExitCode() != expectedStatus {
 		c.t.Fatalf("onetrip %v: %v, expected status %d\n%s", arguments, err, expectedStatus, output)
@@ -196,5 +213,9 @@ func requireContains(t *testing.T, text string, expected ...string) {
 
 // runSubtest passes to run a view of the cluster whose failures belong to the subtest.
 func (c *testCluster) runSubtest(name string, run func(*testing.T, *testCluster)) {
-	c.t.Run(name, func(t *testing.T) { run(t, &testCluster{c.Cluster, t}) })
+	c.t.Run(name, func(t *testing.T) {
+		view := *c
+		view.t = t
+		run(t, &view)
+	})
 }

@@ -55,6 +55,7 @@ func FuzzCollectionLine(f *testing.F) {
 }
 
 func TestCollectionImport(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 
 	shared.runSubtest("compares members", func(t *testing.T, c *testCluster) {

@@ -26,6 +26,7 @@ func selectChunkWith(name string) func(recordedRequest) bool {
 }
 
 func TestImportNeverPausesTheSweep(t *testing.T) {
+	runInParallel(t)
 	shared, past, future := startCluster(t, 1), time.Now().Add(-time.Hour), time.Now().Add(time.Hour)
 
 	shared.runSubtest("an expired counter is removed before its hold is written", func(t *testing.T, c *testCluster) {
@@ -82,6 +83,7 @@ func TestCounterIsHigherThanKeysThatRefundToIt(t *testing.T) {
 }
 
 func TestImportReportsHoldWhoseDecrementItOverwrote(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	for name, test := range map[string]struct {
 		isSeatImported bool

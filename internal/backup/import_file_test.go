@@ -15,6 +15,7 @@ import (
 )
 
 func TestFileImportChecksTheFile(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 
 	shared.runSubtest("CSV gets a short error", func(t *testing.T, c *testCluster) {

@@ -8,12 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestImportReplacesKeysOnlyWithOverwrite(t *testing.T) {
-	testutil.SkipIfShort(t)
+	runInParallel(t)
 	shared := startCluster(t, 1)
 
 	shared.runSubtest("differing keys are listed before any write", func(t *testing.T, c *testCluster) {
@@ -36,7 +35,7 @@ func TestImportReplacesKeysOnlyWithOverwrite(t *testing.T) {
 			flag, expectedValue string
 			expectedStatus      int
 		}{{"--overwrite=false", "sold", 1}, {"--overwrite", "free", 0}} {
-			process := exec.CommandContext(t.Context(), clustertest.BuildExecutable(t), "import", "--address", c.getOptions(0).Client.Address, "--input", "-", test.flag)
+			process := exec.CommandContext(t.Context(), c.executable, "import", "--address", c.getOptions(0).Client.Address, "--input", "-", test.flag)
 			process.Stdin = strings.NewReader(buildLines("free", "{b}seat"))
 			if output, err := process.CombinedOutput(); process.ProcessState.ExitCode() != test.expectedStatus {
 				t.Fatalf("import %s: %v, expected status %d\n%s", test.flag, err, test.expectedStatus, output)
@@ -92,10 +91,10 @@ func TestImportReplacesKeysOnlyWithOverwrite(t *testing.T) {
 }
 
 func TestRedisImportReplacesKeysOnlyWithOverwrite(t *testing.T) {
-	testutil.SkipIfShort(t)
+	runInParallel(t)
 	server := startRedis(t, prepareRedis(t))
 	c := startCluster(t, 1)
-	t.Setenv("REDISCLI_AUTH", redisPassword)
+	c.sourcePassword = redisPassword
 	testutil.RequireNoError(t, server.MSet(t.Context(), "seat", "free", "price", "10").Err())
 	c.runCommands([]any{"SET", "seat", "sold"})
 	requireContains(t, c.runExecutable(1, "import", "--from-redis", server.Options().Addr), `key "seat"`)

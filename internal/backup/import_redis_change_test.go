@@ -40,8 +40,9 @@ func (w callbackWriter) Write(data []byte) (int, error) {
 }
 
 func TestRedisImportDetectsAnotherProcess(t *testing.T) {
+	runInParallel(t)
 	directory, shared := prepareRedis(t), startCluster(t, 1)
-	t.Setenv("REDISCLI_AUTH", redisPassword)
+	shared.sourcePassword = redisPassword
 	for _, fault := range []string{"failover", "restart"} {
 		shared.runSubtest(fault, func(t *testing.T, c *testCluster) {
 			primary := startRedis(t, directory)
@@ -68,8 +69,9 @@ func TestRedisImportDetectsAnotherProcess(t *testing.T) {
 }
 
 func TestRedisImportDetectsChanges(t *testing.T) {
+	runInParallel(t)
 	directory, shared := prepareRedis(t), startCluster(t, 1)
-	t.Setenv("REDISCLI_AUTH", redisPassword)
+	shared.sourcePassword = redisPassword
 	for _, test := range []struct {
 		change   []any
 		expected string
@@ -130,8 +132,9 @@ func TestRedisImportDetectsChanges(t *testing.T) {
 }
 
 func TestRedisImportChecksTheServer(t *testing.T) {
+	runInParallel(t)
 	directory, shared := prepareRedis(t), startCluster(t, 1)
-	t.Setenv("REDISCLI_AUTH", redisPassword)
+	shared.sourcePassword = redisPassword
 
 	shared.runSubtest("replicas", func(t *testing.T, c *testCluster) {
 		primary := startRedis(t, directory)
@@ -194,14 +197,15 @@ func TestRedisImportChecksTheServer(t *testing.T) {
 	})
 
 	shared.runSubtest("a Onetrip node", func(t *testing.T, c *testCluster) {
-		t.Setenv("REDISCLI_AUTH", "")
+		c.sourcePassword = ""
 		requireContains(t, c.runExecutable(1, "import", "--from-redis", c.GetFile().Nodes[0].ClientAddress), "use 'onetrip export'")
 	})
 }
 
 func TestRedisClusterImportDetectsChanges(t *testing.T) {
+	runInParallel(t)
 	directory, c := prepareRedis(t), startCluster(t, 1)
-	t.Setenv("REDISCLI_AUTH", redisPassword)
+	c.sourcePassword = redisPassword
 	servers, client := startRedisCluster(t, directory, 1)
 	owner, seed, spare := servers[0], servers[1], servers[2]
 	address, slot := seed.Options().Addr, slotmap.GetSlot([]byte("{b}")) // in the first half

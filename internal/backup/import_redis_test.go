@@ -14,6 +14,7 @@ import (
 )
 
 func TestRedisImport(t *testing.T) {
+	runInParallel(t)
 	directory := prepareRedis(t)
 	c := startCluster(t, 1)
 
@@ -31,7 +32,7 @@ func TestRedisImport(t *testing.T) {
 			`key "profile\n": its type is array`, `key "large": the value has 1048577 bytes`, "database 3: ", "imported 5000 keys; 0 had expired; 3 entries were rejected")
 		requireEqualLines(t, c.exportLines("single"), expected)
 
-		t.Setenv("REDISCLI_AUTH", redisPassword)
+		c.sourcePassword = redisPassword
 		requireContains(t, c.runExecutable(0, "import", "--from-redis", fmt.Sprintf("redis://127.0.0.1:%d/3", server.port)), "imported 1 keys")
 	})
 

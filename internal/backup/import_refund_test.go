@@ -43,6 +43,7 @@ func (c *testCluster) expectFinalStock(tag, expected string) {
 }
 
 func TestImportAppliesEachRefundOnce(t *testing.T) {
+	runInParallel(t)
 	shared, past := startCluster(t, 1), time.Now().Add(-time.Hour)
 
 	shared.runSubtest("a file of expiring holds is imported twice", func(t *testing.T, c *testCluster) {
@@ -98,6 +99,7 @@ func TestImportAppliesEachRefundOnce(t *testing.T) {
 }
 
 func TestOverlappingImportsRefundExternalCounterOnce(t *testing.T) {
+	runInParallel(t)
 	shared, past := startCluster(t, 1), time.Now().Add(-time.Hour)
 
 	shared.runSubtest("an import resumes if no other has run", func(t *testing.T, c *testCluster) {
@@ -140,6 +142,7 @@ func TestOverlappingImportsRefundExternalCounterOnce(t *testing.T) {
 }
 
 func TestOverlappingImportsRefundImportedCounterOnce(t *testing.T) {
+	runInParallel(t)
 	c, lines := startCluster(t, 1), buildStockLine("a")+buildHoldLines("a", 1, time.Now().Add(-time.Hour))
 	path := writeInput(t, lines)
 	c.replayRequest(c.cancelBefore(recordedRequest.isChunk, bindImport(path)))
@@ -152,6 +155,7 @@ func TestOverlappingImportsRefundImportedCounterOnce(t *testing.T) {
 }
 
 func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	placeHold := func(c *testCluster, tag string) {
 		c.runCommands([]any{"SET", tag + "stock", -1}, []any{"SET", tag + "seat", "held", "EX", 3600}, []any{"ONEXPIRE", tag + "seat", tag + "stock", 1})
@@ -167,7 +171,6 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 				}
 			})
 		}
-		options = c.disableFailover(options)
 		_, err := importFileWithOptions(c.t.Context(), ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, writeInput(c.t, lines))
 		return err
 	}
@@ -192,7 +195,7 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 	shared.runSubtest("the hold is placed before the import resumes", func(t *testing.T, c *testCluster) {
 		path, writeCount := writeInput(t, buildStockLine("c")), 0
 		c.interruptTransfer(func() bool { writeCount++; return writeCount == 2 }, func(ctx context.Context, options Options) error {
-			_, err := importFile(ctx, c.disableFailover(options), path, io.Discard)
+			_, err := importFile(ctx, options, path, io.Discard)
 			return fmt.Errorf("run the same command again: %w", err)
 		})
 		placeHold(c, "{c}")
@@ -202,6 +205,7 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 }
 
 func TestImportWithLiveHoldsResumesAfterImportOfSharedPlainKey(t *testing.T) {
+	runInParallel(t)
 	c, plain := startCluster(t, 1), buildLines("EUR", "{a}currency")
 	path := writeInput(t, plain+buildHoldLines("a", 1, time.Now().Add(time.Hour)))
 	c.replayRequest(c.cancelBefore(recordedRequest.isChunk, bindImport(path)))
@@ -210,6 +214,7 @@ func TestImportWithLiveHoldsResumesAfterImportOfSharedPlainKey(t *testing.T) {
 }
 
 func TestImportOfCorrectedCounterLosesNoRefund(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	for tag, counterLines := range map[string]string{
 		"number":    `{"key":"{number}stock","value":0}` + "\n",
@@ -228,6 +233,7 @@ func TestImportOfCorrectedCounterLosesNoRefund(t *testing.T) {
 }
 
 func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	target, err := connectCluster(t.Context(), c.getOptions(0))
 	testutil.RequireNoError(t, err)
@@ -249,6 +255,7 @@ func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
 }
 
 func TestImportOmitsHoldWhoseLaterLineIsInvalid(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	lines := buildStockLine("a") + `{"key":"{a}seat","value":"held","expires_at_ms":1000000000000,"on_expire":[{"counter":"{a}stock","amount":1}]}
 {"key":"{a}seat","value":7}
@@ -260,6 +267,7 @@ func TestImportOmitsHoldWhoseLaterLineIsInvalid(t *testing.T) {
 }
 
 func TestImportOmitsHoldThatUnidentifiedLineMayReplace(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 	for tag, invalidLine := range map[string]string{
 		"field":     `{"kye":"{field}hold0","value":"sold"}`,
@@ -280,6 +288,7 @@ func TestImportOmitsHoldThatUnidentifiedLineMayReplace(t *testing.T) {
 }
 
 func TestImportOmitsHoldWhoseCounterUnidentifiedLineMayReplace(t *testing.T) {
+	runInParallel(t)
 	c, hold := startCluster(t, 1), buildHoldLines("a", 1, time.Now().Add(-time.Hour))
 	output := c.runExecutable(1, "import", "--input", writeInput(t, buildStockLine("a")+`{"kye":"{a}stock","value":"7"}`+"\n"+hold))
 	c.expectFinalStock("a", "0")

@@ -34,6 +34,7 @@ func findContinuedID(t *testing.T, output string) string {
 }
 
 func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
+	runInParallel(t)
 	shared := startCluster(t, 1)
 
 	shared.runSubtest("another source shares one key", func(t *testing.T, c *testCluster) {
@@ -98,6 +99,7 @@ func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
 }
 
 func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	path := c.interruptImport("{a}changed", "{a}deleted", "{a}intact")
 	c.runCommands([]any{"DEL", "{a}deleted"})
@@ -113,6 +115,7 @@ func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
 }
 
 func TestAdvisedContinuationsEndAfterTwoUnfinishedImports(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	c.interruptImport("{a}1", "{a}2", "{a}lost:first")
 	c.interruptImport("{a}3", "{a}4", "{a}lost:second")

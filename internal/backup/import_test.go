@@ -37,6 +37,7 @@ func importFileWithOptions(ctx context.Context, options ImportOptions, path stri
 }
 
 func TestFileImport(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 2)
 
 	t.Run("takes back an export", func(t *testing.T) {

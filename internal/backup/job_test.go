@@ -13,6 +13,7 @@ import (
 )
 
 func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	target, err := connectCluster(t.Context(), c.getOptions(0))
 	testutil.RequireNoError(t, err)
@@ -39,6 +40,7 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 }
 
 func TestRestoreResumesAfterSeveralDays(t *testing.T) {
+	runInParallel(t)
 	c, directory := startCluster(t, 1), t.TempDir()
 	c.runCommands([]any{"SET", "{a}stock", 9}, []any{"SET", "{a}hold", "ann", "EX", 3600}, []any{"ONEXPIRE", "{a}hold", "{a}stock", 1}, []any{"SET", "swept", 1, "EX", 3600})
 	c.runExecutable(0, "backup", "--output", directory)
@@ -66,7 +68,7 @@ func (c *testCluster) convertToFirstVersion(name string) {
 }
 
 func TestUnfinishedImportOfEarlierReleaseStartsAnew(t *testing.T) {
-	testutil.SkipIfShort(t)
+	runInParallel(t)
 	c := startCluster(t, 1)
 	path := c.interruptImport("key")
 	names, err := c.getOptions(0).Client.ListJobStates(t.Context(), openImportPrefix)

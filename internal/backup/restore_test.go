@@ -49,6 +49,7 @@ func (c *testCluster) requireRefusals(seat string) {
 }
 
 func TestUnfinishedRestoreRefusesClients(t *testing.T) {
+	runInParallel(t)
 	const seat = "{b}seat" // in partition 0
 	c, directory := startCluster(t, 2), t.TempDir()
 	// A key with a refund is restored after all others.
@@ -79,6 +80,7 @@ func TestUnfinishedRestoreRefusesClients(t *testing.T) {
 }
 
 func TestClusterBootstrappedForRestoreNeverAnswersAsEmpty(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 2)
 	directory, damaged := c.createOrderBackup(), t.TempDir()
 	testutil.RequireNoError(t, errors.Join(os.CopyFS(damaged, os.DirFS(directory)), os.Remove(getPartPath(damaged, 0))))

@@ -17,6 +17,7 @@ import (
 )
 
 func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
+	runInParallel(t)
 	const keyCount = 2000
 	c := startCluster(t, 2)
 	c.runCommands(buildSetCommands("key", keyCount)...)
@@ -38,6 +39,7 @@ func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
 }
 
 func TestSalvageTakesNoSlotOfUnfinishedRestore(t *testing.T) {
+	runInParallel(t)
 	c := startCluster(t, 1)
 	directory := c.createOrderBackup()
 	c.cancelBefore(recordedRequest.isChunk, bindRestore(directory))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -25,8 +24,8 @@ const (
 	coresPerCluster = 4
 )
 
-// clusterSlots bounds the clusters that run at the same time.
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+// acquireClusterSlot makes the test parallel, and bounds the clusters that run at the same time.
+var acquireClusterSlot = clustertest.NewParallelLimit(coresPerCluster).RunInParallel
 
 // testCluster is a local cluster, its workload and the record of the test's own writes.
 // A target is a site, which stands for its first node, or SITE/INDEX.
@@ -45,13 +44,6 @@ func loadWorkload(t testing.TB, name string) *workload.Workload {
 		t.Fatal(err)
 	}
 	return loaded
-}
-
-// acquireClusterSlot makes the test parallel.
-func acquireClusterSlot(t *testing.T) {
-	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
 }
 
 // startCluster starts the first siteCount sites of the short-delays workload, and makes the test parallel.
