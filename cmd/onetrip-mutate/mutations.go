@@ -28,6 +28,7 @@ var mutations = slices.Concat(
 	multiSlotMutations,
 	payloadMutations,
 	progressMutations,
+	permissionMutations,
 	pubSubMutations,
 	readMutations,
 	localReadMutations,

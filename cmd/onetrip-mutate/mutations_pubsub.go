@@ -63,7 +63,7 @@ var pubSubMutations = []mutation{
 		" || checkpoint.Epoch < a.pending.Epoch", "",
 		"frontend/feedsource.TestSlotsFollowTheirFence"},
 	{"pubsub: a removed user keeps receiving", "frontend/server/subscriber.go",
-		"if !mayReceiveMessages(account) {", "if !mayReceiveMessages(account) && false {",
+		"if role < config.RoleReadOnly {", "if role < config.RoleReadOnly && false {",
 		"frontend/server.TestPubSubObeysRoles"},
 	{"pubsub: a subscriber's backlog has no limit", "frontend/server/subscriber.go",
 		"backlogBytes > maxSubscriberBacklogBytes || ", "",

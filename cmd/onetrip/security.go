@@ -55,14 +55,15 @@ Running nodes load a replaced file within 3 seconds.`,
 
 func newUserCommand() *cobra.Command {
 	var roleName, passwordPath string
+	var keyPatterns []string
 	command := &cobra.Command{
-		Use:   "user NAME --role ROLE --password-file FILE",
+		Use:   "user NAME --role ROLE --password-file FILE [--key-pattern GLOB]...",
 		Short: "Print a [[user]] table to append to the configuration",
 		Long: `Print a [[user]] table, with the hash of the password in FILE, to append to the configuration.
 If FILE does not exist, it is created with a random password.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			user := config.User{Name: arguments[0]}
+			user := config.User{Name: arguments[0], KeyPatterns: keyPatterns}
 			if user.Role, err = config.ParseRole(roleName); err != nil {
 				return fmt.Errorf("--role: %w", err)
 			}
@@ -85,7 +86,8 @@ If FILE does not exist, it is created with a random password.`,
 			return err
 		},
 	}
-	addRequiredFlag(command, &roleName, "role", "read-only, read-write or admin")
+	addRequiredFlag(command, &roleName, "role", "monitor, read-only, read-write or admin")
+	command.Flags().StringArrayVar(&keyPatterns, "key-pattern", nil, "permit only the keys that match this `glob`; may be repeated (default: all keys)")
 	addRequiredFlag(command, &passwordPath, "password-file", "`file` with the password")
 	return command
 }

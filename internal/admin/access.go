@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -13,7 +14,7 @@ import (
 )
 
 var (
-	requiredRoles = map[Access]config.Role{AccessAdmin: config.RoleAdmin, AccessReadOnly: config.RoleReadOnly, AccessPublic: config.RoleNone}
+	requiredRoles = map[Access]config.Role{AccessAdmin: config.RoleAdmin, AccessReadOnly: config.RoleMonitor, AccessPublic: config.RoleNone}
 
 	crossOriginProtection = http.NewCrossOriginProtection()
 )
@@ -46,6 +47,26 @@ func (h *Handler) authorizeRequest(request *http.Request, access Access) error {
 		return fmt.Errorf("%w: user %s has the role %s; %s requires %s", ErrForbidden, name, account.GetRole(), request.Pattern, requiredRoles[access])
 	}
 	return nil
+}
+
+type keyVisibilityKey struct{}
+
+// addKeyVisibility returns an authorized request with the context that MaySeeKeys needs.
+func (h *Handler) addKeyVisibility(request *http.Request) *http.Request {
+	maySeeKeys := h.Users == nil
+	if name, password, hasLogin := request.BasicAuth(); hasLogin && !maySeeKeys {
+		if account := h.Users.FindVerified(name, security.Password(password)); account != nil {
+			permissions := account.GetPermissions()
+			maySeeKeys = permissions.Role >= config.RoleReadOnly && len(permissions.KeyPatterns) == 0
+		}
+	}
+	return request.WithContext(context.WithValue(request.Context(), keyVisibilityKey{}, maySeeKeys))
+}
+
+// MaySeeKeys reports whether the user of a request with this context may see the name of every key.
+func MaySeeKeys(ctx context.Context) bool {
+	maySeeKeys, _ := ctx.Value(keyVisibilityKey{}).(bool)
+	return maySeeKeys
 }
 
 // checkOrigin refuses a request that a browser sends for another origin, with the login that it has

@@ -54,6 +54,22 @@ func TestRoutesRequireTheirRole(t *testing.T) {
 	}
 }
 
+func TestOnlyUsersOfAllKeysMaySeeKeys(t *testing.T) {
+	handler := NewHandler(&fakeNode{}, prometheus.NewRegistry(),
+		NewJSONRoute("GET /added", AccessReadOnly, func(ctx context.Context, _ struct{}) (bool, error) { return MaySeeKeys(ctx), nil }))
+	restricted := securitytest.NewUser(t, "restricted", config.RoleReadWrite)
+	restricted.KeyPatterns = []string{"a*"}
+	handler.Users = security.NewUsers([]config.User{restricted, securitytest.NewUser(t, "probe", config.RoleMonitor), securitytest.NewUser(t, "reader", config.RoleReadOnly)})
+	for user, expected := range map[string]string{"restricted": "false\n", "probe": "false\n", "reader": "true\n"} {
+		if body := sendRequest(handler, "GET /added", user, http.Header{}).Body.String(); body != expected {
+			t.Errorf("MaySeeKeys of %s is %q, expected %q", user, body, expected)
+		}
+		if status := sendRequest(handler, "GET /debug/pprof/heap", user, http.Header{}).Code; status != http.StatusForbidden {
+			t.Errorf("a profile for %s has the status %d, expected 403", user, status)
+		}
+	}
+}
+
 func TestBrowserRequestsOfOtherOriginsAreRefused(t *testing.T) {
 	handler := newProtectedHandler(t)
 	handler.RefusesHostNames = true

@@ -84,7 +84,7 @@ func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handle
 				refuseRequest(writer, err)
 				return
 			}
-			limited.ServeHTTP(writer, request)
+			limited.ServeHTTP(writer, h.addKeyVisibility(request))
 		})
 	}
 	return h

@@ -16,6 +16,7 @@ type Access uint8
 // The access levels. The zero value is the strictest.
 const (
 	AccessAdmin Access = iota
+	// AccessReadOnly admits every user. The response must have no value, and no key unless MaySeeKeys.
 	AccessReadOnly
 	AccessPublic
 )

@@ -122,6 +122,8 @@ type Options struct {
 	TokenRetention time.Duration
 	// Scripts has the sources for EVALSHA. It may be nil.
 	Scripts *ScriptCache
+	// Permissions is nil for a user without key patterns. The caller must check each command with it before the compilation.
+	Permissions *KeyPermissions
 }
 
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.

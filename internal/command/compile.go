@@ -107,6 +107,7 @@ func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind, options Opt
 	instructions := acquireInstructions(&parsed)
 	defer releaseInstructions(instructions)
 	compiled := program{instructions: instructions[:]}
+	compiled.setPermissions(options.Permissions, isScriptCommand(spec))
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
 	}
@@ -149,7 +150,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 		return Operation{}, err
 	}
 	if useChannelAsKey(&parsed); !hasToken && isScriptCommand(spec) {
-		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options.Scripts)
+		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options)
 	}
 	instructions := acquireInstructions(&parsed)
 	defer releaseInstructions(instructions)
@@ -157,6 +158,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if len(parsed.Words) > 0 && (token.Key == nil || !sharesSlot(parsed.Words, token.Key)) {
 		firstKey = parsed.Words[0]
 	} else if !hasToken {
+		compiled.setPermissions(options.Permissions, isScriptCommand(spec))
 		return compiled.buildKeylessOperation(KindWrite), nil
 	}
 	slot := slotmap.GetSlot(firstKey)
@@ -165,6 +167,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 			return Operation{}, err
 		}
 	}
+	compiled.setPermissions(options.Permissions, isScriptCommand(spec) || parsed.Opcode == registry.OpcodeResolve)
 	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {
 		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 	}

@@ -67,6 +67,11 @@ func (t *Transaction) ListSpecs() []*registry.Spec {
 	return t.specs
 }
 
+// SetPermissions replaces Options.Permissions. The caller must check the result of Compile with KeyPermissions.CheckPayload.
+func (t *Transaction) SetPermissions(permissions *KeyPermissions) {
+	t.options.Permissions = permissions
+}
+
 // AddCommand appends a command, given the result of FindSpec. After an error the transaction must be discarded.
 // It accepts data commands, TOKEN, CHECK, UNWATCH and the connection commands with a parser. As in Redis, a shared
 // command with bad options is accepted, and its error is an element of the reply to EXEC.
@@ -110,6 +115,7 @@ func CheckQueued(arguments [][]byte) error {
 func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	defer t.returnToPool()
 	compiled := &t.program
+	compiled.setPermissions(t.options.Permissions, compiled.added.hasScript)
 	for _, watch := range watches {
 		header, marker, _ := bytes.Cut(watch.Reply, []byte(registry.LineEnd))
 		if !bytes.HasPrefix(header, []byte("$")) {

@@ -167,8 +167,15 @@ func (h *scriptHost) runCheck(spec *registry.Spec, arguments [][]byte) (reply []
 
 // CheckPermission implements script.Host. A user who may only read can run only the read-only forms.
 func (h *scriptHost) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
-	spec := h.executor.lookupCommand(arguments[0])
-	return spec != nil, spec != nil && (!spec.IsWrite() || !h.isReadOnly)
+	return h.checkPermissionWith(&h.executor.program.permissions, h.executor.lookupCommand(arguments[0]), arguments)
+}
+
+func (h *scriptHost) checkPermissionWith(permissions *KeyPermissions, spec *registry.Spec, arguments [][]byte) (isKnownCommand, isAllowed bool) {
+	if spec == nil {
+		return false, false
+	}
+	hasRefusedKey := registry.MatchArity(spec.Arity, len(arguments)) && permissions.CheckCommand(spec, arguments) != nil
+	return true, !hasRefusedKey && (!spec.IsWrite() || !h.isReadOnly)
 }
 
 // LogMessage implements script.Host. It discards message, which every replica and every replay would repeat.

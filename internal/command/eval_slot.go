@@ -20,6 +20,9 @@ var errScriptKeyCount = registry.NewLimitError("script", maxScriptKeys, "keys")
 
 // admitKeys returns an error, which aborts the run, unless the script may access all keys of a command.
 func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
+	if err := h.executor.program.permissions.CheckCommand(spec, arguments); err != nil {
+		return err
+	}
 	indexes, _ := spec.AppendKeyIndexes(make([]int, 0, typicalKeyCount), arguments) // The parser reports the error.
 	for _, index := range indexes {
 		key := arguments[index]

@@ -33,18 +33,19 @@ func (emptyState) Get([]byte) ([]byte, bool) { return nil, false }
 // tokenProbe is the script.Host of probeScript.
 type tokenProbe struct {
 	*scriptHost
-	token    registry.Token
-	hasToken bool
+	permissions *KeyPermissions
+	token       registry.Token
+	hasToken    bool
 }
 
 // findScriptToken returns the token that the script of a valid EVAL names if all keys are absent. It runs the script up
 // to its TOKEN call or its first write. Execution reports any error.
-func findScriptToken(arguments [][]byte, scripts *ScriptCache) (token registry.Token, hasToken bool) {
-	cached, err := scripts.loadEntry(arguments[1])
+func findScriptToken(arguments [][]byte, options Options) (token registry.Token, hasToken bool) {
+	cached, err := options.Scripts.loadEntry(arguments[1])
 	if err != nil {
 		return token, false
 	}
-	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost)}
+	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost), permissions: options.Permissions}
 	defer scriptHostPool.Put(probe.scriptHost)
 	probe.isReadOnly = false
 	keys, scriptArguments, _ := splitCallKeys(arguments)
@@ -79,6 +80,11 @@ func (p *tokenProbe) CallCommand(arguments [][]byte) (reply []byte, err error) {
 		return reply, nil
 	}
 	return nil, errProbeFinished
+}
+
+// CheckPermission implements script.Host without an executor.
+func (p *tokenProbe) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
+	return p.checkPermissionWith(p.permissions, Lookup(arguments[0]), arguments)
 }
 
 // verifyToken aborts the run unless a TOKEN call names the program's token, and precedes every write of a script.

@@ -54,7 +54,7 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 			return order.PieceResult{Input: input}, nil
 		}
 		result = order.PieceResult{Input: input, IsFinished: true, HasEffect: true}
-		hasToken := roundCount > 0 && slices.ContainsFunc(rounds, func(input []inputRound) bool { return input[0].flags&roundHasToken != 0 })
+		hasToken := roundCount > 0 && slices.ContainsFunc(rounds, r.hasDecisiveToken)
 		if !hasToken && roundCount > 0 && rounds[r.index][roundCount-1].flags&roundLacksKeys != 0 {
 			r.addRounds(rounds, addedCount, roundCount-1) // The repeated run finds the same keys.
 			_, err = r.runProgram(roundCount - 1)
@@ -80,6 +80,15 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 		input = appendInputRound(input, &r.state.nextRound)
 		rounds[r.index], addedCount = append(rounds[r.index], r.state.nextRound), roundCount
 	}
+}
+
+// hasDecisiveToken reports whether input has a record of the token that keeps the program from running.
+func (r *pieceRun) hasDecisiveToken(input []inputRound) bool {
+	if !input[0].token.IsPartialAbort() {
+		return input[0].flags&roundHasToken != 0
+	}
+	var decoded program
+	return decoded.decodePayload(r.transaction) != nil || !decoded.overridesAbort(&input[0].token) // runProgram reports the error.
 }
 
 // addRounds adds the rounds in [start, end) of each participant to the state.
@@ -176,7 +185,9 @@ func (x *executor) readFirstRound(round *inputRound) {
 		token, isStored := x.findStoredToken()
 		if s.failure = x.failure; isStored {
 			round.flags, round.token = round.flags|roundHasToken, token
-			return
+			if !x.program.overridesAbort(&token) {
+				return
+			}
 		}
 	}
 	x.loadKeys()

@@ -28,7 +28,7 @@ const (
 const (
 	payloadIsTransaction uint8 = 1 << iota
 	payloadHasToken
-	payloadHasWatches
+	payloadHasWatches // or permissions
 	payloadHasStep
 )
 
@@ -45,6 +45,8 @@ type program struct {
 	tokenFingerprint uint64
 	// legacyTokenDelay is added to the token's creation time. Only payloads of release 358d835 set it.
 	legacyTokenDelay order.Milliseconds
+	// permissions is zero unless the user has key patterns, and the program has a token or a script.
+	permissions KeyPermissions
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []registry.Instruction
@@ -120,7 +122,7 @@ func (p *program) serializeHeader(c *codec.Coder) {
 		version = tablePayloadVersion
 	}
 	flags := codec.VersionAndFlags(c, "payload", version, codec.SelectFlag(p.isTransaction, payloadIsTransaction)|
-		codec.SelectFlag(p.tokenKey != nil, payloadHasToken)|codec.SelectFlag(len(p.watches) > 0, payloadHasWatches)|
+		codec.SelectFlag(p.tokenKey != nil, payloadHasToken)|codec.SelectFlag(len(p.watches) > 0 || p.permissions.isRestricted(), payloadHasWatches)|
 		codec.SelectFlag(p.step != nil, payloadHasStep))
 	p.isTransaction = p.hasTable || flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
@@ -129,7 +131,7 @@ func (p *program) serializeHeader(c *codec.Coder) {
 		codec.Signed(c, &p.legacyTokenDelay, 0)
 	}
 	if flags&payloadHasWatches != 0 {
-		if wordCount := 2 * codec.Length(c, len(p.watches)/2); c.IsDecoding() {
+		if wordCount := 2 * p.serializeWatchCount(c); c.IsDecoding() {
 			p.watches = p.allocateWords(wordCount)
 		}
 		for index := range p.watches {
@@ -208,6 +210,9 @@ func (p *program) encodePayload() []byte {
 	}
 	if p.tokenKey != nil {
 		size += len(p.tokenKey) + maxLengthBytes + 2*maxNumberBytes
+	}
+	for _, pattern := range p.permissions.patterns {
+		size += len(pattern) + 2*maxLengthBytes + maxNumberBytes
 	}
 	for _, word := range p.watches {
 		size += len(word) + maxLengthBytes

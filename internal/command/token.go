@@ -89,14 +89,16 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon order.Milliseconds, is
 }
 
 // storeToken records the outcome of the program's token, after findToken. A logged proposal of release 358d835
-// writes the rows that other replicas already have from it.
-func (x *executor) storeToken(token rowformat.TokenRecord) {
+// writes the rows that other replicas already have from it. previous is the result of findToken: no record, or a partial abort.
+// That has a row of kind RowToken, since a compact row cannot be deleted.
+func (x *executor) storeToken(token rowformat.TokenRecord, previous *rowformat.TokenRecord) {
+	token.Owner = x.program.permissions.owner
 	token.CreatedAt = x.now.latest + x.program.legacyTokenDelay
 	token.Deadline = token.CreatedAt + x.program.retention
 	if token.HasReply() {
 		token.Fingerprint = x.program.computeTokenFingerprint(&token)
 	}
-	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline)
+	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline) && !token.IsPartialAbort()
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = rowformat.AppendPackedReply(x.encoded, token.Reply)
 		token.Reply = x.encoded
@@ -105,10 +107,14 @@ func (x *executor) storeToken(token rowformat.TokenRecord) {
 	rowformat.SerializeTokenRecord(encoder, &token)
 	if x.encoded = encoder.GetBytes(); isCompact {
 		x.putRow(&x.program.compactTokenRow, x.encoded[start:])
+		if previous.IsPartialAbort() {
+			x.state.Delete(x.program.tokenKey)
+			x.moveExpiryRow(x.program.tokenKey, previous.Deadline, 0)
+		}
 		return
 	}
 	x.state.Set(x.program.tokenKey, x.encoded[start:])
-	x.moveExpiryRow(x.program.tokenKey, 0, token.Deadline)
+	x.moveExpiryRow(x.program.tokenKey, previous.Deadline, token.Deadline)
 }
 
 // isBoundAhead reports whether the bound has passed the deadline of a new token, as after most wall clocks were ahead.
@@ -125,17 +131,19 @@ func (x *executor) executeWithToken() {
 	case x.failure != nil:
 	case x.program.isSingle(registry.OpcodeResolve):
 		x.resolveToken(token, isStored, x.program.instructions[0].Amount)
-	case !isStored:
+	case !isStored || x.program.overridesAbort(&token):
 		x.reply.IsDiscarding = false
 		if x.executeProgram() && !x.isCommandRefused() {
-			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer})
+			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer}, &token)
 		} else if x.hasTransactionFailed() {
-			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.Buffer})
+			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.Buffer}, &token)
 		}
 	case !token.HasReply():
 		x.reply.WriteError(errAborted)
 	case !x.program.matchesToken(&token):
 		x.reply.WriteError(errTokenMismatch)
+	case !x.program.mayAccessToken(&token) && x.program.hasScript(): // Any other reply is about keys that this user has named too.
+		x.reply.WriteError(errTokenOwner)
 	default:
 		x.reply.WriteEncoded(token.Reply)
 	}
@@ -155,14 +163,16 @@ func (x *executor) isCommandRefused() bool {
 
 func (x *executor) resolveToken(token rowformat.TokenRecord, isStored bool, ageSeconds int64) {
 	switch {
+	case isStored && !x.program.mayAccessToken(&token):
+		x.reply.WriteError(errTokenOwner)
 	case token.IsCommitted:
 		x.reply.WriteConstant("*2\r\n$9\r\ncommitted\r\n")
 		x.reply.WriteEncoded(token.Reply)
-	case !isStored && x.mayBeForgotten(ageSeconds, token.CreatedAt):
+	case !isStored && x.mayBeForgotten(ageSeconds, token.CreatedAt), x.mayHideForgottenRecord(&token, ageSeconds):
 		x.reply.WriteConstant("*1\r\n$9\r\nforgotten\r\n")
 	default:
-		if !isStored {
-			x.storeToken(rowformat.TokenRecord{})
+		if !isStored || token.IsPartialAbort() {
+			x.storeAbort(&token)
 		}
 		x.reply.WriteConstant("*1\r\n$7\r\naborted\r\n")
 	}

@@ -116,13 +116,19 @@ func TestDocumentedRollingUpgradeRunsAsWritten(t *testing.T) {
 		readBlock("Upgrade the nodes"), readBlock("Finalize"), readBlock("Finalize"),
 		`onetrip status --address "$ADMIN"; curl --silent --cacert certificates/ca.crt --user "admin:$(cat admin.password)" "https://$ADMIN/metrics"`,
 	}, "\n"))
-	remainder, current, next := output, formats.MaxCluster, formats.MaxCluster+1
-	for _, expected := range []string{
+	current, next := formats.MaxCluster, formats.MaxCluster+1
+	requireInOrder(t, output,
 		fmt.Sprint("Cluster version ", current), fmt.Sprintf("cluster versions %d to %d", current, next),
 		"site0-0 runs", "site1-0 runs", "site2-0 runs", "exit status 1",
 		fmt.Sprint("finalized the upgrade; the cluster version is ", next), "no node has a newer cluster version",
 		fmt.Sprintf("to %d; the cluster version is %[1]d", next), fmt.Sprint(`onetrip_cluster_version{site="site0"} `, next),
-	} {
+	)
+}
+
+func requireInOrder(t *testing.T, output string, substrings ...string) {
+	t.Helper()
+	remainder := output
+	for _, expected := range substrings {
 		var isFound bool
 		if _, remainder, isFound = strings.Cut(remainder, expected); !isFound {
 			t.Fatalf("the output lacks %q at its position:\n%s", expected, output)

@@ -35,10 +35,14 @@ func (r *Reporter) assessCluster(ctx context.Context, _ struct{}) (health.Cluste
 func (r *Reporter) getOverview(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
 	v := r.node.GetView()
 	own, input := v.Cluster.Nodes[v.Self], r.buildInput(v, v.Placement.GetPartitionIDs())
-	return statuspage.Overview{
+	overview := statuspage.Overview{
 		Cluster: v.Cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: input.Delays.RoundTrips, BaselineRoundTrips: input.Delays.Baseline,
-		Summary: r.poller.GetSummary(ctx, input),
-	}, nil
+		Summary: r.poller.GetSummary(ctx, input), HidesKeys: !admin.MaySeeKeys(ctx),
+	}
+	if overview.HidesKeys {
+		overview.HotKeys = overview.HotKeys[:0]
+	}
+	return overview, nil
 }
 
 // getTrace asks the replica that the query parameters node and partition name.

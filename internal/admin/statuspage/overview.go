@@ -21,6 +21,8 @@ type Overview struct {
 	RoundTrips [][]float64 `json:"rtt_ms"`
 	// BaselineRoundTrips is health.Delays.Baseline.
 	BaselineRoundTrips [][]float64 `json:"baseline_rtt_ms"`
+	// HidesKeys means that HotKeys is empty, because the user may not see every key.
+	HidesKeys bool `json:"hides_keys"`
 	Summary
 }
 

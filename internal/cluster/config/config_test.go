@@ -156,6 +156,26 @@ func TestParseReportsEveryErrorWithoutSecrets(t *testing.T) {
 
 var exampleUser = User{Name: "app", Role: RoleReadWrite, PasswordHash: PasswordHash("$2a$10$" + strings.Repeat("a", 53))}
 
+func TestKeyPatternsAreValidated(t *testing.T) {
+	for _, test := range []struct{ role, patterns, expectedError string }{
+		{"read-only", `['a\*', "{b}:*"]`, ""},
+		{"read-write", `[]`, "user[0].key_patterns: the list is empty"},
+		{"read-write", `["a", ""]`, "user[0].key_patterns: a pattern is empty"},
+		{"read-write", `"a*"`, "key_patterns"},
+		{"read-write", `["` + strings.Repeat("a", maxKeyPatternBytes+1) + `"]`, "expected at most 4096"},
+		{"admin", `["a*"]`, "user[0].key_patterns: requires the role read-only or read-write"},
+		{"monitor", `["a*"]`, "user[0].key_patterns: requires the role read-only or read-write"},
+	} {
+		table := "\n[[user]]\nname = 'app'\nrole = '" + test.role + "'\npassword_hash = '" + string(exampleUser.PasswordHash) + "'\nkey_patterns = " + test.patterns
+		switch cluster, err := parseCluster([]byte(readExample(t)+table), "/"); {
+		case (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError):
+			t.Errorf("%s with %.40s: error %v, expected %q", test.role, test.patterns, err, test.expectedError)
+		case err == nil && !slices.Equal(cluster.Users[0].KeyPatterns, []string{`a\*`, "{b}:*"}):
+			t.Errorf("%s was loaded as %q", test.patterns, cluster.Users[0].KeyPatterns)
+		}
+	}
+}
+
 func TestListeningBeyondLoopbackRequiresTLSAndUsersOrInsecure(t *testing.T) {
 	for _, test := range []struct {
 		settings Cluster

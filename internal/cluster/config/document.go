@@ -22,15 +22,16 @@ type document struct {
 	CertificateDirectory string      `toml:"certificate_directory,omitempty" comment:"Turns on TLS for every address. 'onetrip certificates' writes the files."`
 	CertificateHosts     []string    `toml:"certificate_hosts,omitempty" comment:"Further host names and IP addresses for every node's certificate."`
 	IsInsecure           bool        `toml:"insecure,omitempty" comment:"Permits listening beyond loopback without TLS or users."`
-	Users                []userTable `toml:"user,omitempty" comment:"Logins for clients and the admin API. role is read-only, read-write or admin. 'onetrip user' prints a table."`
+	Users                []userTable `toml:"user,omitempty" comment:"Logins for clients and the admin API. role is monitor, read-only, read-write or admin. 'onetrip user' prints a table."`
 	Sites                []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`
 	Nodes                []nodeTable `toml:"node" comment:"At least one node for each site, in a fixed order. An address without a host is on 127.0.0.1.\nA relative path is relative to this file."`
 }
 
 type userTable struct {
-	Name         string `toml:"name"`
-	Role         string `toml:"role"`
-	PasswordHash string `toml:"password_hash"`
+	Name         string   `toml:"name"`
+	Role         string   `toml:"role"`
+	PasswordHash string   `toml:"password_hash"`
+	KeyPatterns  []string `toml:"key_patterns,omitempty"`
 }
 
 type siteTable struct {

@@ -93,7 +93,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		if err != nil {
 			errs.addError(formatPath("user", index, "role"), "%v", err)
 		}
-		cluster.Users = append(cluster.Users, User{Name: table.Name, Role: role, PasswordHash: PasswordHash(table.PasswordHash)})
+		cluster.Users = append(cluster.Users, User{Name: table.Name, Role: role, PasswordHash: PasswordHash(table.PasswordHash), KeyPatterns: table.KeyPatterns})
 	}
 	for _, table := range d.Sites {
 		site := Site{Name: table.Name, Weight: 1}

@@ -17,12 +17,13 @@ type Role uint32
 // The roles. RoleNone is that of a caller who has not logged in.
 const (
 	RoleNone Role = iota
+	RoleMonitor
 	RoleReadOnly
 	RoleReadWrite
 	RoleAdmin
 )
 
-var roleNames = []string{RoleNone: "none", RoleReadOnly: "read-only", RoleReadWrite: "read-write", RoleAdmin: "admin"}
+var roleNames = []string{RoleNone: "none", RoleMonitor: "monitor", RoleReadOnly: "read-only", RoleReadWrite: "read-write", RoleAdmin: "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -30,7 +31,7 @@ func (r Role) String() string { return roleNames[r] }
 func ParseRole(name string) (Role, error) {
 	index := slices.Index(roleNames, name)
 	if index <= int(RoleNone) {
-		return RoleNone, fmt.Errorf("%q is not one of %s", name, strings.Join(roleNames[RoleReadOnly:], ", "))
+		return RoleNone, fmt.Errorf("%q is not one of %s", name, strings.Join(roleNames[RoleMonitor:], ", "))
 	}
 	return Role(index), nil
 }
@@ -44,15 +45,20 @@ func (PasswordHash) String() string { return "<redacted>" }
 // passwordHashPattern limits the cost to 14, at which one check takes about a second.
 var passwordHashPattern = regexp.MustCompile(`^\$2[aby]\$(0[4-9]|1[0-4])\$[./A-Za-z0-9]{53}$`)
 
+// maxKeyPatternBytes bounds the patterns of one user together, since the proposal of each of its scripts has them.
+const maxKeyPatternBytes = 4096
+
 // User is a login for the client and admin addresses.
 type User struct {
 	Name         string
 	Role         Role
 	PasswordHash PasswordHash
+	// KeyPatterns are the glob patterns of the keys that the user may access. nil permits all keys.
+	KeyPatterns []string
 }
 
 func (u User) buildTable() userTable {
-	return userTable{Name: u.Name, Role: u.Role.String(), PasswordHash: string(u.PasswordHash)}
+	return userTable{Name: u.Name, Role: u.Role.String(), PasswordHash: string(u.PasswordHash), KeyPatterns: u.KeyPatterns}
 }
 
 // Encode validates the user and returns its [[user]] table.
@@ -70,6 +76,17 @@ func (u User) collectErrors(errs *errorList, prefix string) {
 	}
 	if !passwordHashPattern.MatchString(string(u.PasswordHash)) {
 		errs.addError(prefix+"password_hash", "expected a bcrypt hash with a cost from 4 to 14, as 'onetrip user' prints it")
+	}
+	switch path, byteCount := prefix+"key_patterns", len(strings.Join(u.KeyPatterns, "")); {
+	case u.KeyPatterns == nil:
+	case u.Role == RoleAdmin || u.Role == RoleMonitor:
+		errs.addError(path, "requires the role read-only or read-write, not %s; admin can export every key, and monitor reads none", u.Role)
+	case len(u.KeyPatterns) == 0:
+		errs.addError(path, "the list is empty; omit it to permit all keys, or use the role monitor to permit none")
+	case slices.Contains(u.KeyPatterns, ""):
+		errs.addError(path, "a pattern is empty")
+	case byteCount > maxKeyPatternBytes:
+		errs.addError(path, "the patterns have %d bytes in total, expected at most %d", byteCount, maxKeyPatternBytes)
 	}
 }
 

@@ -8,7 +8,9 @@ func MatchPattern(pattern, text []byte) bool {
 	hasStar := false
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
-			pattern = pattern[1:]
+			if pattern = pattern[1:]; len(pattern) == 0 {
+				return true
+			}
 			patternAfterStar, textAfterStar, hasStar = pattern, text, true
 		} else if rest, isMatch := matchElement(pattern, text[0]); isMatch {
 			pattern, text = rest, text[1:]

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // This file has the syntax of notify-keyspace-events.
 
 const (
-	keyspacePrefix, keyEventPrefix = "__keyspace@0__:", "__keyevent@0__:"
+	keyspacePrefix, keyEventPrefix = feed.KeyspacePrefix, feed.KeyEventPrefix
 	keyspaceFlag, keyEventFlag     = 'K', 'E'
 
 	// aliasedFlags are those for which "A" stands.

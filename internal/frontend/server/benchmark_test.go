@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/network/security/securitytest"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
@@ -84,7 +87,21 @@ func BenchmarkIdleConnection(b *testing.B) {
 }
 
 // BenchmarkBookingRequests measures the server alone: the client sends batches of 16, and does not parse the replies.
-func BenchmarkBookingRequests(b *testing.B) {
+func BenchmarkBookingRequests(b *testing.B) { runBookingRequests(b, newTestOptions()) }
+
+// BenchmarkKeyPatterns is BenchmarkBookingRequests for a user of whose patterns only the last matches.
+func BenchmarkKeyPatterns(b *testing.B) {
+	for _, patternCount := range []int{0, 1, 100} {
+		user, options := securitytest.NewUser(b, "default", config.RoleReadWrite), newTestOptions()
+		for index := range patternCount {
+			user.KeyPatterns = append(user.KeyPatterns, fmt.Sprintf("{show:%d}:*", 1234-index))
+		}
+		options.Users = security.NewUsers([]config.User{user})
+		b.Run(fmt.Sprint("patterns=", patternCount), func(b *testing.B) { runBookingRequests(b, options) })
+	}
+}
+
+func runBookingRequests(b *testing.B, options Options) {
 	hold := []string{
 		"MULTI", "CHECK {show:1234}:unsold EXISTS", "CHECK {show:1234}:unsold GE 2", "CHECK {show:1234}:customer:567 LE 4",
 		"CHECK {show:1234}:available GE 2", "TOKEN {show:1234}:available 0123456789abcdef01234567",
@@ -105,10 +122,12 @@ func BenchmarkBookingRequests(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			const batchSize = 16
 			var pending sync.WaitGroup
-			client := startServerWithBackend(b, backendFunc(func(_ command.Operation, done func([]byte)) {
+			options.Backend = backendFunc(func(_ command.Operation, done func([]byte)) {
 				done(replyOK)
 				pending.Done()
-			})).connectClient()
+			})
+			client := startServer(b, options).connectClient()
+			client.runScript("AUTH default default-password => OK")
 			go func() { _, _ = io.Copy(io.Discard, client.socket) }()
 			batch := bytes.Repeat(encodeCommands(lines...), batchSize)
 			b.ReportAllocs()

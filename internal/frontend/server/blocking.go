@@ -48,7 +48,7 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 	blocked := c.startWait(wait, startTime)
 	defer blocked.waiter.LeaveQueues()
 	for blocked.waitForClaim() {
-		if err := c.authorizeCommand(spec); err != nil {
+		if err := c.authorizeCommand(spec, arguments); err != nil {
 			return err
 		}
 		c.arrivals.startBacklog(time.Now())
@@ -91,7 +91,7 @@ func (c *connection) runAttempt(spec *registry.Spec, arguments [][]byte) (isEmpt
 	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return false, err
 	}
-	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
+	operation, err := command.CompileWithSpec(spec, arguments, c.getCompileOptions())
 	if err != nil {
 		return false, err
 	}

@@ -59,6 +59,7 @@ type connection struct {
 	// Owned by the reader fiber.
 	requests        *resp.RequestReader
 	transaction     transaction
+	permissions     permissionCache
 	deferred        deferredReplies
 	unqueuedGuards  unqueuedGuards
 	subscriber      *subscriber // nil until the first SUBSCRIBE or UNSUBSCRIBE
@@ -184,7 +185,7 @@ func (c *connection) getStartDeadline() time.Time {
 func (c *connection) dispatchCommand(arguments [][]byte) {
 	spec, err := command.FindSpec(arguments)
 	if err == nil {
-		err = c.authorizeCommand(spec)
+		err = c.authorizeCommand(spec, arguments)
 	}
 	switch {
 	case err != nil && isHTTPRequest(arguments[0]):

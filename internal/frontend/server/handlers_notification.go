@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/router"
@@ -14,7 +13,7 @@ import (
 const notificationParameter = "notify-keyspace-events"
 
 func (c *connection) handleConfigSet(arguments [][]byte) ([]byte, error) {
-	if c.getRole() < config.RoleReadWrite {
+	if !c.mayChangeSharedState() {
 		return nil, c.newPermissionError("config|set")
 	}
 	if len(arguments)%2 != 0 {

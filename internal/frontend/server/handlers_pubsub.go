@@ -3,11 +3,13 @@ package server
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // This file has the replies that describe subscriptions. As in Redis Cluster, they cover only this node.
@@ -31,7 +33,8 @@ func newChannelListHandler(kind pubsub.Kind) handler {
 		var names []string
 		c.pipeline.reader.RunBlocking(func() {
 			names = slices.DeleteFunc(c.server.options.PubSub.ListTopics(kind), func(name string) bool {
-				return len(arguments) == 3 && !registry.MatchPattern(arguments[2], []byte(name))
+				key, namesKey := strings.CutPrefix(name, feed.KeyspacePrefix)
+				return namesKey && !c.permissions.compiled.PermitsKey([]byte(key)) || len(arguments) == 3 && !registry.MatchPattern(arguments[2], []byte(name))
 			})
 			slices.Sort(names)
 		})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
@@ -58,7 +57,7 @@ func (c *connection) handleScriptExists(arguments [][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleScriptFlush(arguments [][]byte) ([]byte, error) {
-	if c.getRole() < config.RoleReadWrite {
+	if !c.mayChangeSharedState() {
 		return nil, c.newPermissionError("script|flush")
 	}
 	if len(arguments) > 3 || len(arguments) == 3 && !isKeyword(arguments[2], "sync") && !isKeyword(arguments[2], "async") {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -26,6 +27,9 @@ var (
 	errLoginSize = resp.ProtocolError(fmt.Sprintf("unauthenticated input exceeds the limit of %d bytes; send AUTH first", maxLoginBytes))
 )
 
+// monitorCommands are the commands of config.RoleMonitor. None returns a key or a value.
+var monitorCommands = strings.Fields("auth client cluster command config dbsize echo hello info ping quit readonly readwrite reset role select time")
+
 func (c *connection) getRole() config.Role {
 	switch {
 	case c.server.options.Users == nil:
@@ -46,15 +50,21 @@ func (i *identity) getUserName() string {
 
 // authorizeCommand returns an error unless the connection's user may run or queue the command. ONCE and
 // TOKEN are writes themselves, so no wrapper hides one.
-func (c *connection) authorizeCommand(spec *registry.Spec) error {
-	role := c.getRole()
+func (c *connection) authorizeCommand(spec *registry.Spec, arguments [][]byte) error {
+	if err := c.authorizeRole(c.refreshPermissions(), spec); err != nil || c.permissions.compiled == nil {
+		return err
+	}
+	return c.permissions.compiled.CheckCommand(spec, arguments)
+}
+
+func (c *connection) authorizeRole(role config.Role, spec *registry.Spec) error {
 	switch {
 	case role >= config.RoleReadWrite:
 		return nil
 	case role == config.RoleNone && !slices.Contains(spec.Flags, "no_auth"):
 		c.quitIfLoginIsRevoked()
 		return errLoginRequired
-	case spec.IsWrite():
+	case spec.IsWrite(), role == config.RoleMonitor && !slices.Contains(monitorCommands, spec.Name):
 		return c.newPermissionError(spec.Name)
 	case spec.Name == "exec":
 		// A reload may have lowered the role since the commands were queued.

@@ -22,11 +22,13 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
 		return nil
 	}
-	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
+	operation, err := command.CompileWithSpec(spec, arguments, c.getCompileOptions())
 	if err == nil {
 		err = c.checkRouting(spec, arguments, operation.Slot)
 	}
-	if err == nil {
+	if err == nil && c.permissions.compiled != nil && operation.Kind == command.KindPartitionRead {
+		c.submitKeyListing(operation)
+	} else if err == nil {
 		c.submitOperation(operation, false)
 	}
 	return err
@@ -37,7 +39,7 @@ func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
 	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.refuseIfOverloaded(slot) {
 		return nil
 	}
-	call, err := command.CompileCall(spec, arguments, c.server.compileOptions, func(specs []*registry.Spec) error {
+	call, err := command.CompileCall(spec, arguments, c.getCompileOptions(), func(specs []*registry.Spec) error {
 		if err := c.authorizeTransaction(specs); err != nil {
 			return err
 		}

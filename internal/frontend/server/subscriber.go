@@ -12,7 +12,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 // This file connects a connection to the pubsub.Hub.
@@ -31,6 +30,8 @@ type subscriber struct {
 	*pubsub.Subscriber
 	connection *connection
 	memory     memoryAccount
+	// permissions is guarded by connection.identityMutex.
+	permissions permissionCache
 	// shouldRetry is guarded by pipeline.mutex.
 	shouldRetry bool
 }
@@ -117,21 +118,24 @@ func (c *connection) runRestrictedCommand(spec *registry.Spec, arguments [][]byt
 	}
 }
 
-// mayReceiveMessages is the check of permissions at each delivery. account is nil on a server without users.
-// A restriction of users to patterns of keys or channels belongs here.
-func mayReceiveMessages(account *security.Account) bool {
-	return account == nil || account.GetRole() != config.RoleNone
+// loadPermissionsLocked precedes each delivery. The account is nil on a server without users.
+func (s *subscriber) loadPermissionsLocked() (config.Role, *command.KeyPermissions) {
+	if account := s.connection.identity.account; account != nil {
+		return s.permissions.loadPermissions(account)
+	}
+	return config.RoleAdmin, nil
 }
 
 // SendPush implements pubsub.Client.
 func (s *subscriber) SendPush(array []byte) {
 	c := s.connection
 	c.identityMutex.Lock()
-	protocol, account := c.identity.protocol, c.identity.account
+	protocol := c.identity.protocol
+	role, permissions := s.loadPermissionsLocked()
 	c.identityMutex.Unlock()
-	if !mayReceiveMessages(account) {
+	if role < config.RoleReadOnly {
 		c.abortConnection()
-	} else if !c.pipeline.appendPush(protocol, array) {
+	} else if permitsPush(permissions, array) && !c.pipeline.appendPush(protocol, array) {
 		c.server.SlowSubscriberCount.Add(1)
 		c.abortConnection()
 	}

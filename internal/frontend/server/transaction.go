@@ -42,6 +42,8 @@ var (
 // EXEC. The zero value is the state outside a transaction.
 type transaction struct {
 	isOpen bool
+	// needsKeyCheck is set if the user's key patterns may have changed since a WATCH or a queued command.
+	needsKeyCheck bool
 	// commands is nil outside MULTI and after a failure.
 	commands    *command.Transaction
 	queuedBytes int
@@ -217,7 +219,7 @@ func (c *connection) runTransactionCommand(spec *registry.Spec, arguments [][]by
 		c.transaction.removeFailedWatches()
 		c.transaction.isOpen, c.deferred.hasMultiReply = true, true
 		if c.transaction.failure == nil {
-			c.transaction.commands = command.NewTransaction(c.server.compileOptions)
+			c.transaction.commands = command.NewTransaction(c.getCompileOptions())
 		}
 		if c.hasLibraryName("ioredis") {
 			c.transaction.keyUses = keyUses{}
@@ -305,7 +307,13 @@ func (c *connection) submitTransaction() error {
 	if c.server.options.Cluster.MaxClockError != 0 { // With a barrier, a read whose keys change takes two round trips.
 		compile = (*command.Transaction).CompileAsRead
 	}
+	c.transaction.commands.SetPermissions(c.permissions.compiled)
 	operation, err := compile(c.transaction.commands, watches)
+	if err == nil && c.transaction.needsKeyCheck {
+		if err := c.permissions.compiled.CheckPayload(operation.Payload); err != nil {
+			return newExecAbortError(err.Error())
+		}
+	}
 	if err == nil && c.transaction.hasFailedWatch(&operation) {
 		return errEarlierWatch
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,11 +31,11 @@ var (
 )
 
 // Account is a user with one password. A reload that keeps both keeps the Account, so its sessions
-// follow a change of role. Any other reload sets its role to config.RoleNone permanently.
+// follow a change of Permissions. Any other reload sets its role to config.RoleNone permanently.
 type Account struct {
-	Name string
-	hash config.PasswordHash
-	role atomic.Uint32
+	Name        string
+	hash        config.PasswordHash
+	permissions atomic.Pointer[Permissions]
 
 	// accepted and rejected are digests of the right password and of the last wrong one. With them,
 	// neither a reconnection storm nor a client with an outdated password computes bcrypt repeatedly.
@@ -43,8 +44,18 @@ type Account struct {
 	hashPermit *semaphore.Weighted
 }
 
+// Permissions is what an Account may do. It is immutable.
+type Permissions struct {
+	Role config.Role
+	// KeyPatterns is empty if the role covers all keys.
+	KeyPatterns []string
+}
+
+// GetPermissions returns the same pointer until a reload changes the account's permissions.
+func (a *Account) GetPermissions() *Permissions { return a.permissions.Load() }
+
 // GetRole returns the account's current role.
-func (a *Account) GetRole() config.Role { return config.Role(a.role.Load()) }
+func (a *Account) GetRole() config.Role { return a.GetPermissions().Role }
 
 type passwordDigest [sha256.Size]byte
 
@@ -83,13 +94,15 @@ func (u *Users) Replace(users []config.User) {
 		if account == nil || account.hash != user.PasswordHash {
 			account = &Account{Name: user.Name, hash: user.PasswordHash, hashPermit: semaphore.NewWeighted(1)}
 		}
-		account.role.Store(uint32(user.Role))
+		if current := account.GetPermissions(); current == nil || current.Role != user.Role || !slices.Equal(current.KeyPatterns, user.KeyPatterns) {
+			account.permissions.Store(&Permissions{Role: user.Role, KeyPatterns: slices.Clone(user.KeyPatterns)})
+		}
 		accounts[user.Name] = account
 	}
 	u.accounts.Store(&accounts)
 	for name, account := range previous {
 		if accounts[name] != account {
-			account.role.Store(uint32(config.RoleNone))
+			account.permissions.Store(&Permissions{Role: config.RoleNone})
 		}
 	}
 }

@@ -35,20 +35,41 @@ type TokenRecord struct {
 	HasDigest bool
 	// TimeShift is what ShiftTimes has added to CreatedAt since the digest was computed.
 	TimeShift order.Milliseconds
+	// Owner is zero unless the user of the write or the RESOLVE has key patterns.
+	Owner TokenOwner
+	// AbortedPatterns are that user's patterns in ascending order, if IsPartialAbort.
+	AbortedPatterns [][]byte
 }
+
+// TokenOwner identifies a user with key patterns, by a hash of its name and one of its patterns.
+type TokenOwner uint64
+
+// NewTokenOwner returns an owner that does not match the zero value.
+func NewTokenOwner(nameHash, patternsHash uint32) TokenOwner {
+	return TokenOwner(max(nameHash, 1))<<32 | TokenOwner(max(patternsHash, 1))
+}
+
+// Matches reports whether both have the same name or the same patterns.
+func (o TokenOwner) Matches(other TokenOwner) bool {
+	return o>>32 == other>>32 || uint32(o) == uint32(other)
+}
+
+// IsPartialAbort reports whether the record is from the RESOLVE of a user with key patterns.
+func (r *TokenRecord) IsPartialAbort() bool { return r.Owner != 0 && !r.HasReply() }
 
 // HasReply reports whether the token's write has run.
 func (r *TokenRecord) HasReply() bool { return r.IsCommitted || r.IsFailed }
 
-// digestTokenVersion replaces rowVersion in a TokenRecord with HasDigest.
-const digestTokenVersion = 2
+// digestTokenVersion replaces rowVersion in a TokenRecord with HasDigest, and ownedTokenVersion replaces that in one with an Owner.
+const digestTokenVersion, ownedTokenVersion = 2, 3
 
 // SerializeTokenRecord serializes the value of a token's row.
 func SerializeTokenRecord(c *codec.Coder, r *TokenRecord) {
+	hasOwner := r.Owner != 0
 	if c.IsDecoding() {
-		r.HasDigest = !codec.HasVersion(c.GetBytes(), rowVersion)
+		r.HasDigest, hasOwner = !codec.HasVersion(c.GetBytes(), rowVersion), codec.HasVersion(c.GetBytes(), ownedTokenVersion)
 	}
-	version := max(rowVersion, codec.SelectFlag[uint8](r.HasDigest, digestTokenVersion))
+	version := max(rowVersion, codec.SelectFlag[uint8](r.HasDigest, digestTokenVersion), codec.SelectFlag[uint8](hasOwner, ownedTokenVersion))
 	flags := codec.VersionAndFlags(c, "token", version, codec.SelectFlag(r.IsCommitted, tokenIsCommitted)|codec.SelectFlag(r.IsExpired, tokenIsExpired)|
 		codec.SelectFlag(r.IsFailed, tokenIsFailed)|codec.SelectFlag(r.TimeShift != 0, tokenIsShifted))
 	r.IsCommitted, r.IsExpired, r.IsFailed = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0, flags&tokenIsFailed != 0
@@ -60,6 +81,21 @@ func SerializeTokenRecord(c *codec.Coder, r *TokenRecord) {
 	if r.HasReply() {
 		codec.Fixed(c, &r.Fingerprint)
 		codec.Bytes(c, &r.Reply)
+	}
+	if hasOwner {
+		if codec.Fixed(c, &r.Owner); !r.HasReply() {
+			SerializePatterns(c, &r.AbortedPatterns)
+		}
+	}
+}
+
+// SerializePatterns serializes a user's key patterns. codec.Slice would move the Coder of every token and payload to the heap.
+func SerializePatterns(c *codec.Coder, patterns *[][]byte) {
+	if patternCount := codec.Length(c, len(*patterns)); c.IsDecoding() {
+		*patterns = make([][]byte, patternCount)
+	}
+	for index := range *patterns {
+		codec.Bytes(c, &(*patterns)[index])
 	}
 }
 

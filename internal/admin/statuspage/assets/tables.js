@@ -29,7 +29,7 @@ export function renderTotals({ sites }) {
 }
 
 /** @type {(overview: Overview) => void} */
-export function renderHotKeys({ hot_keys }) {
+export function renderHotKeys({ hot_keys, hides_keys }) {
   const highestRate = Math.max(...hot_keys.map((key) => key.reads_per_second + key.writes_per_second));
   const rows = hot_keys.map(({ name, reads_per_second, writes_per_second }) => {
     const [writeWidth, readWidth] = [writes_per_second, reads_per_second].map((rate) => `${(100 * rate) / highestRate}%`);
@@ -39,7 +39,7 @@ export function renderHotKeys({ hot_keys }) {
     return createHtml("tr", {}, createHtml("td", {}, createHtml("code", {}, name), bar),
       ...[writes_per_second, reads_per_second].map((rate) => createHtml("td", {}, formatNumber(rate))));
   });
-  const placeholder = createHtml("tr", {}, createHtml("th", { colspan: 3 }, "No key stands out."));
+  const placeholder = createHtml("tr", {}, createHtml("th", { colspan: 3 }, hides_keys ? "This user may not see the keys." : "No key stands out."));
   renderChildren("keys", ...(rows.length > 0 ? [createHeaderRow("key", "writes/s", "reads/s"), ...rows] : [placeholder]));
 }
 

@@ -10,6 +10,7 @@ interface Overview {
   sites: Site[];
   partitions: Partition[];
   hot_keys: HotKey[];
+  hides_keys: boolean;
   polled_node_count: number;
   unpolled_node_count: number;
 }
