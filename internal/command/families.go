@@ -65,6 +65,7 @@ func registerCommand(spec *registry.Spec) error {
 	if spec.Class == registry.ClassRead {
 		spec.Traits |= registry.TraitReadOnly
 	}
+	spec.Index = len(specs)
 	hash := hashName([]byte(spec.Name))
 	specs, specsByHash[hash] = append(specs, spec), append(specsByHash[hash], spec)
 	return checkMinClusterVersion(spec)

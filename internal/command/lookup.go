@@ -36,6 +36,9 @@ func ListSpecs() []*registry.Spec {
 	return slices.DeleteFunc(slices.Clone(specs), func(spec *registry.Spec) bool { return spec.MinClusterVersion > version.GetActive() })
 }
 
+// CountSpecs returns the number of commands of all cluster versions.
+func CountSpecs() int { return len(specs) }
+
 // FindSpec returns the Spec of arguments[0], or Redis's error for an unknown command or a wrong
 // argument count.
 func FindSpec(arguments [][]byte) (*registry.Spec, error) {

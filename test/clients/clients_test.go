@@ -28,6 +28,7 @@ func TestStockClients(t *testing.T) {
 	runNodeClients(t, "commands.js", address)
 	runPythonClients(t, "commands", address)
 	t.Run("redis-cli", func(t *testing.T) { testRedisCLI(t, address) })
+	t.Run("diagnosis", func(t *testing.T) { testDiagnosis(t, address) })
 	t.Run("redis-benchmark", func(t *testing.T) { testRedisBenchmark(t, address) })
 }
 

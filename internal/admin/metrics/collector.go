@@ -97,6 +97,7 @@ func (c *Collector) collectOperations(s scrape) {
 		s.addCounter("onetrip_errors_total", "Availability errors that this node sent to its clients.",
 			c.Server.Refusals[index].Load(), "error", strings.ToLower(code))
 	}
+	collectCommands(s, &c.Server.Statistics)
 	s.addGauge("onetrip_client_connections", "Open client connections.", float64(c.Server.GetConnectionCount()))
 	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(c.Server.GetConnectionLimit()))
 	subscriptions := c.PubSub.GetStatistics()

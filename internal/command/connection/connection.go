@@ -29,6 +29,7 @@ var Family = registry.Family{
 		{Name: "command", Class: registry.ClassConnection, Arity: -1, Flags: strings.Fields("loading stale")},
 		{Name: "info", Class: registry.ClassConnection, Arity: -1, Flags: strings.Fields("loading stale")},
 		{Name: "config", Class: registry.ClassConnection, Arity: -2},
+		{Name: "slowlog", Class: registry.ClassConnection, Arity: -2},
 		{Name: "cluster", Class: registry.ClassConnection, Arity: -2},
 		{Name: "readonly", Class: registry.ClassConnection, Arity: 1, Flags: strings.Fields("loading stale fast")},
 		{Name: "readwrite", Class: registry.ClassConnection, Arity: 1, Flags: strings.Fields("loading stale fast")},

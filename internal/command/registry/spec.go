@@ -49,6 +49,8 @@ type Spec struct {
 	// FindKeys, unless nil, returns the indexes of the keys among arguments, of which KeyRange then has at most the first.
 	FindKeys func(arguments [][]byte) ([]int, error)
 
+	// Index is set at the registration, and is below command.CountSpecs. It differs between releases.
+	Index int
 	// MinClusterVersion is the cluster version that added the command, or zero for those of the first.
 	MinClusterVersion formats.Cluster
 

@@ -41,6 +41,9 @@ func EstimateBytes(name []byte) int { return 4*len(name) + subscriptionOverheadB
 // GetHeldBytes returns the sum of EstimateBytes over the subscriptions.
 func (s *Subscriber) GetHeldBytes() int { return s.heldBytes }
 
+// CountSubscriptions returns the number of subscriptions of one kind.
+func (s *Subscriber) CountSubscriptions(kind Kind) int { return len(s.subscriptions[kind]) }
+
 // HasSubscriptions reports whether the connection is in subscribed mode.
 func (s *Subscriber) HasSubscriptions() bool { return s.heldBytes > 0 }
 

@@ -47,6 +47,7 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 	}
 	blocked := c.startWait(wait, startTime)
 	defer blocked.waiter.LeaveQueues()
+	c.publishActivity(true)
 	for blocked.waitForClaim() {
 		if err := c.authorizeCommand(spec, arguments); err != nil {
 			return err
@@ -146,6 +147,7 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 
 // waitForClaim returns true once an attempt is likely to find a member. It returns false at the deadline, and after endIfAbandoned.
 func (b *blockedCommand) waitForClaim() bool {
+	defer func() { b.connection.call.StartTime = time.Now() }() // The wait is not latency.
 	for isClaimed := false; !b.endIfAbandoned(); {
 		if isClaimed || !b.deadline.IsZero() && time.Until(b.deadline) <= 0 {
 			return isClaimed

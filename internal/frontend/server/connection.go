@@ -49,12 +49,14 @@ type connection struct {
 	hasTransaction   atomic.Bool
 	isWriterFinished atomic.Bool
 	isSubscribed     atomic.Bool
+	sentBytes        atomic.Uint64
 	// inputMemory has the buffer of requests, and transaction.
 	inputMemory memoryAccount
 
-	// identityMutex guards the writes to identity, and its reads by other connections.
+	// identityMutex guards the writes to identity and activity, and their reads by other connections.
 	identityMutex sync.Mutex
 	identity      identity
+	activity      clientActivity
 
 	// Owned by the reader fiber.
 	requests        *resp.RequestReader
@@ -78,6 +80,10 @@ type connection struct {
 	hasMisrouted bool
 	// unpublishedCommandCount is the part of this connection's commands that Server.commandCount lacks.
 	unpublishedCommandCount uint64
+	receivedBytes           uint64
+	// call is the latest command. With hasFirstQueuedCommand, its Arguments are those of the open transaction's first command.
+	call                  callRecord
+	hasFirstQueuedCommand bool
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
@@ -92,6 +98,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
 	c.routing.Credits = &c.pipeline.credits
+	c.call.server, c.call.ClientAddress = server, c.remoteAddress
 	c.inputWait.endWait()
 	c.outputWait.endWait()
 	c.arrivals.startBacklog(c.startTime) // The socket has no time for the requests that a TLS handshake has read.
@@ -140,8 +147,10 @@ func (c *connection) readRequests() (isFinished bool) {
 			return false
 		case errors.As(err, new(resp.LimitError)):
 			c.endStepwiseExec(nil)
+			c.beginCall(nil, arguments)
 			c.rejectCommand(arguments, err)
 		case errors.As(err, new(resp.ProtocolError)), errors.Is(err, errLoginRequired):
+			c.beginCall(nil, nil)
 			c.queueError(err)
 			return true
 		default:
@@ -184,6 +193,7 @@ func (c *connection) getStartDeadline() time.Time {
 
 func (c *connection) dispatchCommand(arguments [][]byte) {
 	spec, err := command.FindSpec(arguments)
+	c.beginCall(spec, arguments)
 	if err == nil {
 		err = c.authorizeCommand(spec, arguments)
 	}
@@ -222,6 +232,7 @@ func isHTTPRequest(name []byte) bool {
 }
 
 func (c *connection) queueReply(reply []byte) {
+	c.call.recordReply(reply)
 	c.pipeline.appendComplete(c.startRequest(), reply)
 }
 
@@ -280,6 +291,7 @@ func (c *connection) writeBatch(batch *request) error {
 		buffer = current.protocol.AppendReply(buffer, reply)
 		current.returnToPool()
 	}
+	c.sentBytes.Add(uint64(len(buffer)))
 	c.routing.ReleaseKeys(unknownCount, func() bool {
 		canRelease := c.socket.IsInputEmpty() && !c.hasPartialRequest.Load()
 		if canRelease && unknownCount > 0 { // Write could block before the -UNKNOWN, while further commands arrive.

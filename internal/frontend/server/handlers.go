@@ -39,6 +39,7 @@ var connectionHandlers = map[string]handler{
 	"role":      (*connection).handleRole,
 	"script":    handleScript,
 	"select":    (*connection).handleSelect,
+	"slowlog":   newSubcommandHandler("slowlog", slowLogSubcommands),
 	"time":      (*connection).handleTime,
 	"wait":      (*connection).handleWait,
 
@@ -78,6 +79,16 @@ func newSubcommandHandler(name string, subcommands map[string]subcommand) handle
 			return nil, registry.NewArityError(name + "|" + subcommandName)
 		}
 		return found.handle(c, arguments)
+	}
+}
+
+// newAdminHandler restricts handle to config.RoleAdmin.
+func newAdminHandler(handle handler) handler {
+	return func(c *connection, arguments [][]byte) ([]byte, error) {
+		if c.getRole() < config.RoleAdmin {
+			return nil, c.newPermissionError(c.call.statistics.Name)
+		}
+		return handle(c, arguments)
 	}
 }
 

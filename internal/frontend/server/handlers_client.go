@@ -1,13 +1,10 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
@@ -27,7 +24,8 @@ var clientSubcommands = map[string]subcommand{
 	"getname":  {2, (*connection).handleClientGetName},
 	"id":       {2, (*connection).handleClientID},
 	"info":     {2, (*connection).handleClientInfo},
-	"list":     {-2, (*connection).handleClientList},
+	"kill":     {-3, newAuditedHandler(newAdminHandler((*connection).handleClientKill), formatKillDetail)},
+	"list":     {-2, newAdminHandler((*connection).handleClientList)},
 	"no-evict": {3, (*connection).handleClientSwitch},
 	"no-touch": {3, (*connection).handleClientSwitch},
 	"setinfo":  {4, (*connection).handleClientSetInfo},
@@ -92,35 +90,6 @@ func (c *connection) handleClientSetInfo(arguments [][]byte) (reply []byte, err 
 		c.setIdentity(updated)
 	}
 	return replyOK, err
-}
-
-func (c *connection) handleClientInfo([][]byte) ([]byte, error) {
-	return c.identity.protocol.AppendVerbatim(nil, c.formatDescription()), nil
-}
-
-func (c *connection) handleClientList(arguments [][]byte) ([]byte, error) {
-	if c.getRole() < config.RoleAdmin {
-		return nil, c.newPermissionError("client|list")
-	}
-	if len(arguments) > 2 {
-		return nil, errSyntax
-	}
-	clients := c.server.listConnections()
-	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.routing.Session, right.routing.Session) })
-	var text strings.Builder
-	for _, client := range clients {
-		text.WriteString(client.formatDescription())
-	}
-	return c.identity.protocol.AppendVerbatim(nil, text.String()), nil
-}
-
-// formatDescription returns the connection's line in CLIENT LIST. Any goroutine may call it.
-func (c *connection) formatDescription() string {
-	c.identityMutex.Lock()
-	defer c.identityMutex.Unlock()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		c.routing.Session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
-		c.identity.getUserName(), c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
 }
 
 // hasLibraryName reports whether CLIENT SETINFO has named the library, which may append a suffix in parentheses.

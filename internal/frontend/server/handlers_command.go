@@ -10,12 +10,14 @@ import (
 )
 
 // DOCS is absent on purpose: on its error, redis-cli uses its built-in help.
-var handleCommandSubcommand = newSubcommandHandler("command", map[string]subcommand{
+var commandSubcommands = map[string]subcommand{
 	"count":   {2, (*connection).handleCommandCount},
 	"getkeys": {-3, (*connection).handleCommandGetKeys},
 	"info":    {-2, (*connection).handleCommandInfo},
 	"list":    {-2, (*connection).handleCommandList},
-})
+}
+
+var handleCommandSubcommand = newSubcommandHandler("command", commandSubcommands)
 
 func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
 	c.handlesExecErrors = true // An interactive redis-cli starts with COMMAND.

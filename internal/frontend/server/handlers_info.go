@@ -17,7 +17,10 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}, "set": {-4, (*connection).handleConfigSet}}
+var configSubcommands = map[string]subcommand{
+	"get": {-3, (*connection).handleConfigGet},
+	"set": {-4, newAuditedHandler((*connection).handleConfigSet, formatParameterNames)},
+}
 
 func readHeapBytes() uint64 {
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
@@ -34,10 +37,11 @@ func (s *Server) countAcceptedConnections() uint64 {
 // publishCommandCount precedes each read of the socket, so that a pipeline costs one write to the shared counter.
 func (c *connection) publishCommandCount() {
 	if c.unpublishedCommandCount > 0 {
-		c.server.commandCount.Add(c.unpublishedCommandCount)
-		c.unpublishedCommandCount = 0
+		c.publishActivity(false)
 	}
 }
+
+type infoSection struct{ name, body string }
 
 func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 	options := &c.server.options
@@ -50,7 +54,7 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 	}
 	c.publishCommandCount()
 	topicCounts := options.PubSub.GetStatistics().TopicCounts
-	sections := []struct{ name, body string }{
+	sections := []infoSection{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
 			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
 			"onetrip_version:%s\nonetrip_commit:%s\nonetrip_min_cluster_version:%d\nonetrip_max_cluster_version:%d\nonetrip_cluster_version:%d\n",
@@ -63,13 +67,21 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\npubsub_channels:%d\npubsub_patterns:%d\npubsubshard_channels:%d\n",
 			c.server.countAcceptedConnections(), c.server.commandCount.Load(), topicCounts[pubsub.KindChannel], topicCounts[pubsub.KindPattern], topicCounts[pubsub.KindShardChannel])},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
+		{"Errorstats", c.server.Statistics.FormatErrors()},
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Keyspace", keyspace},
 	}
 	isListed := func(name string) bool {
 		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return isKeyword(argument, name) })
 	}
-	includesAll := len(arguments) == 1 || isListed("all") || isListed("default") || isListed("everything")
+	includesOptional := isListed("all") || isListed("everything")
+	if includesOptional || isListed("commandstats") {
+		sections = append(sections, infoSection{"Commandstats", c.server.Statistics.FormatCalls()})
+	}
+	if includesOptional || isListed("latencystats") {
+		sections = append(sections, infoSection{"Latencystats", c.server.Statistics.FormatLatencies()})
+	}
+	includesAll := len(arguments) == 1 || isListed("default") || includesOptional
 	var selected []string
 	for _, section := range sections {
 		if includesAll || isListed(section.name) {
@@ -98,6 +110,8 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 		{"maxmemory-policy", "noeviction"},
 		{"proto-max-bulk-len", strconv.Itoa(rowformat.MaxValueBytes)},
 		{"save", ""},
+		{slowLogThresholdParameter, strconv.FormatInt(c.server.slowLog.GetThreshold(), 10)},
+		{slowLogCapacityParameter, strconv.FormatInt(c.server.slowLog.GetCapacity(), 10)},
 		{"timeout", "0"},
 	}
 	var fields []byte

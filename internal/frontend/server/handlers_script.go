@@ -9,7 +9,7 @@ import (
 
 var scriptSubcommands = map[string]subcommand{
 	"exists": {-3, (*connection).handleScriptExists},
-	"flush":  {-2, (*connection).handleScriptFlush},
+	"flush":  {-2, newAuditedHandler((*connection).handleScriptFlush, nil)},
 	"kill":   {2, (*connection).handleScriptKill},
 	"load":   {3, (*connection).handleScriptLoad},
 }

@@ -71,6 +71,7 @@ func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, er
 		}
 		return 0, err
 	}
+	c.receivedBytes += uint64(size)
 	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-router.MinExecutionTime, time.Now)
 	c.pipeline.reader.SetBacklogged(size == len(buffer) && time.Since(c.arrivals.arrivalTime) > progressAllowance)
 	return size, err

@@ -110,6 +110,7 @@ func (c *connection) handleAuth(arguments [][]byte) (reply []byte, err error) {
 // authenticateUser suspends only this connection. Without users it accepts "default" with any password,
 // as Redis does, and returns no account.
 func (c *connection) authenticateUser(name string, password security.Password) (account *security.Account, err error) {
+	defer func() { c.auditLogin(name, err) }()
 	users := c.server.options.Users
 	if users == nil {
 		if name != security.DefaultUserName {

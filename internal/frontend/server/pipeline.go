@@ -201,6 +201,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		r.isComplete = r.fanOut.pendingCount == 0
 	}
 	if r.isComplete {
+		r.finishCall(reply)
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost

@@ -37,6 +37,7 @@ type request struct {
 
 	// Guarded by pipeline.mutex.
 	next          *request
+	call          *callRecord // nil unless an operation is in flight
 	isComplete    bool
 	reply         []byte
 	bufferedBytes int

@@ -20,12 +20,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/commandstats"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/frontend/slowlog"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/platform/limits"
@@ -71,6 +74,8 @@ type Options struct {
 	PubSub *pubsub.Hub
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// Audit defaults to a log on Logger.
+	Audit *audit.Log
 	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.
 	// It defaults to what the process's descriptor and heap limits allow.
 	MaxConnectionCount int
@@ -101,6 +106,10 @@ type Server struct {
 	Refusals RefusalCounts
 	// SlowSubscriberCount counts the subscribers that were disconnected for their unsent output.
 	SlowSubscriberCount atomic.Uint64
+	// Statistics has the calls, errors and latencies by command. statisticsBySpec caches its entries by registry.Spec.Index.
+	Statistics       commandstats.Table
+	statisticsBySpec []atomic.Pointer[commandstats.Command]
+	slowLog          *slowlog.Log
 	// commandCount counts the commands that the connections have dispatched.
 	commandCount atomic.Uint64
 
@@ -129,6 +138,9 @@ func New(options Options) *Server {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
+	if options.Audit == nil {
+		options.Audit = audit.New(options.Logger)
+	}
 	if options.Waiters == nil {
 		options.Waiters = new(waitqueue.Table)
 	}
@@ -150,6 +162,10 @@ func New(options Options) *Server {
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention, Scripts: new(command.ScriptCache)},
 		startTime:      time.Now(),
 		connections:    map[uint64]*connection{},
+	}
+	s.statisticsBySpec, s.slowLog = make([]atomic.Pointer[commandstats.Command], command.CountSpecs()), slowlog.New()
+	for _, name := range []string{"get", "set", "exec"} { // Their metrics exist before the first call.
+		s.Statistics.GetCommand(name)
 	}
 	s.Reconfigure(Layout{Cluster: options.Cluster, Placement: options.Placement})
 	s.backgroundContext, s.cancelBackground = context.WithCancel(context.Background())

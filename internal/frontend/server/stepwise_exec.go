@@ -51,6 +51,7 @@ func (c *connection) endStepwiseExec(arguments [][]byte) (isAnswered bool) {
 	c.lastExec.hasSuccessor.Store(true)
 	c.lastExec, c.handlesExecErrors = nil, c.handlesExecErrors || hasFailed
 	if isAnswered = hasFailed && len(arguments) == 1 && isKeyword(arguments[0], "discard") && len(c.unqueuedGuards) == 0; isAnswered {
+		c.beginCall(nil, arguments)
 		c.queueReply(replyOK)
 	}
 	return isAnswered

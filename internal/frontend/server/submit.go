@@ -89,6 +89,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 	if !c.waitForCapacity() {
 		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
+		c.call.recordReply(router.ReplyOverloaded.Data)
 		c.pipeline.appendComplete(r, router.ReplyOverloaded.Data)
 		return refusal
 	}
@@ -106,6 +107,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 // queueOperations appends the request for operations to the pipeline.
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
 	r := c.startRequest()
+	r.call = c.call.cloneRecord()
 	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.returnsValues = r.isRead || operations[0].ReturnsValues

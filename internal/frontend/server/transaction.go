@@ -140,8 +140,10 @@ func isImmediateInTransaction(spec *registry.Spec) bool {
 	return spec.Class == registry.ClassTransaction && spec.Name != "unwatch" || spec.Name == "quit" || spec.Name == "reset"
 }
 
+const execAbortPrefix = "EXECABORT Transaction discarded because of: "
+
 func newExecAbortError(cause string) error {
-	return errors.New("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(cause, "ERR "))
+	return errors.New(execAbortPrefix + strings.TrimPrefix(cause, "ERR "))
 }
 
 // rejectCommand answers an invalid command, and fails the transaction that it belongs to.
@@ -165,6 +167,7 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 	case spec.Name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
 		c.transaction.setFailure(newExecAbortError("WATCH failed: " + err.Error()))
 	}
+	c.call.isRejected = true
 	c.queueError(err)
 }
 

@@ -1,7 +1,7 @@
 """Checks redis-py with its default settings.
 
 Usage: python3 redis_py.py plain|cluster HOST PORT (commands | exec | failover ONCE|FCALL|TOKEN [REINITIALIZE_STEPS]
-    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order | scripts | pubsub REMOTE_PORT)
+    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order | scripts | diagnosis | pubsub REMOTE_PORT)
 PYTHONPATH must have examples/onetripexec.
 """
 
@@ -213,6 +213,27 @@ def check_pubsub(client: Client, publisher: redis.Redis, channel: str) -> None:
     assert [next(messages)["data"] for _ in range(5)] == [b"local", b"remote", b"set", b"expire", b"expired"]
 
 
+def check_diagnosis(client: redis.Redis, target: redis.Redis) -> None:
+    assert target.client_setname("redis-py-target")
+    assert client.config_set("slowlog-log-slower-than", 0)
+    assert target.echo("slow") == b"slow"
+    assert client.config_set("slowlog-log-slower-than", -1)
+    entries, info = client.slowlog_get(1), client.info("all")
+    assert isinstance(entries, list) and isinstance(info, dict)
+    (entry,) = entries
+    assert (entry["command"], entry["client_name"]) == (b"ECHO slow", b"redis-py-target"), entry
+    assert client.slowlog_reset() and client.slowlog_len() == 0
+    assert info["cmdstat_echo"]["calls"] >= 1
+    assert info["latency_percentiles_usec_echo"]["p99.9"] > 0
+    target_info = target.client_info()
+    assert isinstance(target_info, dict)
+    target_id = target_info["id"]
+    connections = client.client_list(client_id=[str(target_id)])
+    assert isinstance(connections, list)
+    assert [connection["name"] for connection in connections] == ["redis-py-target"]
+    assert client.client_kill_filter(_id=str(target_id), skipme=True) == 1
+
+
 def main() -> None:
     mode, host, port, check_name, *arguments = sys.argv[1:]
     client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
@@ -227,6 +248,9 @@ def main() -> None:
         check_scripts(client, f"redis-py-{mode}")
     elif check_name == "pubsub":
         check_pubsub(client, redis.Redis(host=host, port=int(arguments[0])), f"redis-py-{mode}")
+    elif check_name == "diagnosis":
+        assert isinstance(client, redis.Redis)
+        check_diagnosis(client, redis.Redis(host=host, port=int(port)))
     elif check_name == "order":
         check_order(client)
     elif check_name in ("ONCE", "TOKEN"):
