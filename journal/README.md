@@ -159,6 +159,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The independent check of the promises](reviews/independent-check.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
+- [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
