@@ -1,8 +1,11 @@
 package command
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,7 +22,12 @@ import (
 type KeyPermissions struct {
 	owner    rowformat.TokenOwner
 	patterns [][]byte
+	// prefixIndex has the patterns in ascending order of their prefixes. It is not coded, and changes no result.
+	prefixIndex []splitPattern
 }
+
+// splitPattern is a pattern that is divided at its first special character.
+type splitPattern struct{ prefix, rest []byte }
 
 // NewKeyPermissions returns nil if patterns is empty, or has "*".
 func NewKeyPermissions(userName string, patterns []string) *KeyPermissions {
@@ -28,8 +36,11 @@ func NewKeyPermissions(userName string, patterns []string) *KeyPermissions {
 	}
 	permissions, encoder := &KeyPermissions{}, codec.NewEncoder(nil)
 	for _, pattern := range slices.Compact(slices.Sorted(slices.Values(patterns))) {
+		prefixLength := strings.IndexAny(pattern+"*", `*?[\`)
 		permissions.patterns = append(permissions.patterns, []byte(pattern))
+		permissions.prefixIndex = append(permissions.prefixIndex, splitPattern{[]byte(pattern[:prefixLength]), []byte(pattern[prefixLength:])})
 	}
+	slices.SortFunc(permissions.prefixIndex, func(a, b splitPattern) int { return bytes.Compare(a.prefix, b.prefix) })
 	rowformat.SerializePatterns(encoder, &permissions.patterns)
 	permissions.owner = rowformat.NewTokenOwner(uint32(xxhash.Sum64String(userName)), uint32(xxhash.Sum64(encoder.GetBytes())))
 	return permissions
@@ -39,7 +50,17 @@ func (k *KeyPermissions) isRestricted() bool { return k != nil && k.owner != 0 }
 
 // PermitsKey reports whether the user may access key.
 func (k *KeyPermissions) PermitsKey(key []byte) bool {
-	return !k.isRestricted() || matchAnyPattern(k.patterns, key)
+	return !k.isRestricted() || k.matchNearestPattern(key) || matchAnyPattern(k.patterns, key)
+}
+
+// matchNearestPattern tries only the pattern with the highest prefix that is not above key.
+func (k *KeyPermissions) matchNearestPattern(key []byte) bool {
+	index := sort.Search(len(k.prefixIndex), func(index int) bool { return bytes.Compare(k.prefixIndex[index].prefix, key) > 0 }) - 1
+	if index < 0 {
+		return false
+	}
+	rest, hasPrefix := bytes.CutPrefix(key, k.prefixIndex[index].prefix)
+	return hasPrefix && registry.MatchPattern(k.prefixIndex[index].rest, rest)
 }
 
 func matchAnyPattern(patterns [][]byte, key []byte) bool {

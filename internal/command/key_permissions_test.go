@@ -79,6 +79,25 @@ func TestEveryDeclaredKeyOfEveryCommandIsChecked(t *testing.T) {
 	}
 }
 
+func TestPrefixIndexChangesNoResult(t *testing.T) {
+	random := newGenerator(1, 0)
+	generateText := func() string {
+		const alphabet = `aabb*?[]\`
+		text := make([]byte, 1+random.IntN(4))
+		for index := range text {
+			text[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		return string(text)
+	}
+	for range 20_000 {
+		patterns, key := []string{generateText(), generateText(), generateText()}, []byte(generateText())
+		expected := slices.ContainsFunc(patterns, func(pattern string) bool { return registry.MatchPattern([]byte(pattern), key) })
+		if command.NewKeyPermissions("user", patterns).PermitsKey(key) != expected {
+			t.Fatalf("PermitsKey(%q) with the patterns %q is not %t", key, patterns, expected)
+		}
+	}
+}
+
 // runScriptsAsUsers is runScripts for lines that start with "name=pattern,pattern: ", or with "root: " for a user without patterns.
 // It runs each script with one partition and with several.
 func runScriptsAsUsers(t *testing.T, scripts map[string]string) {
