@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
-// A loop that waits for a disk publishes nothing, so a timer observes it from outside. None of this affects safety.
+// A loop that waits for a disk, or executes its log at start, publishes nothing, so a timer observes it from outside. None of this affects safety.
 
 // blockedTimeout is the silence after which the peers count a replica as failed, whatever the cause.
 const blockedTimeout = 1250 * time.Millisecond

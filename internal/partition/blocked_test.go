@@ -22,7 +22,9 @@ import (
 )
 
 // runWithoutPeers runs the loop of an empty replica until the test ends.
-func runWithoutPeers(t *testing.T) *Partition {
+func runWithoutPeers(t *testing.T) *Partition { return runWrappedWithoutPeers(t, nil) }
+
+func runWrappedWithoutPeers(t *testing.T, wrapMachine func(replica.StateMachine) replica.StateMachine) *Partition {
 	cluster := transporttest.NewConfig(3, 1)
 	cluster.StatusInterval = config.DefaultStatusInterval
 	log, err := wal.Open("wal", wal.Options{FileSystem: disktest.New(1)}, func(uint16, wal.Offset, []byte) error { return nil })
@@ -32,7 +34,7 @@ func runWithoutPeers(t *testing.T) *Partition {
 	p, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Log: log, Logger: slog.New(slog.DiscardHandler), ProofFile: openProofFile(t),
 		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
-		Send:    func(knowledge.Site, []byte) {},
+		Send:    func(knowledge.Site, []byte) {}, WrapMachine: wrapMachine,
 	}, checkpoint, nil)
 	testutil.RequireNoError(t, err)
 	var running sync.WaitGroup
@@ -73,5 +75,32 @@ func TestBlockedLoopStopsServingAndReturnsItsOperations(t *testing.T) {
 		t.Errorf("IsServing is %t, and Status.IsServing %t; expected both false", p.IsServing(), status.IsServing)
 	}
 	unblockLoop()
+	testutil.WaitUntil(t, "the loop is no longer blocked", func() bool { return !p.IsBlocked() })
+}
+
+// blockingMachine blocks each execution step, the first of which is part of Replica.ExecuteLog, until unblocked is closed.
+type blockingMachine struct {
+	replica.StateMachine
+	unblocked <-chan struct{}
+}
+
+func (m blockingMachine) GetJournalBytes() int {
+	<-m.unblocked
+	return m.StateMachine.GetJournalBytes()
+}
+
+func TestLongLogReplayReturnsOperations(t *testing.T) {
+	replayContext, finishReplay := context.WithCancel(t.Context())
+	defer finishReplay()
+	p := runWrappedWithoutPeers(t, func(wrapped replica.StateMachine) replica.StateMachine {
+		return blockingMachine{wrapped, replayContext.Done()}
+	})
+	replies := make(chan router.Reply, 1)
+	p.Submit(router.Session{}, command.Operation{Kind: command.KindWrite}, func(reply router.Reply) { replies <- reply })
+	testutil.WaitUntil(t, "the write is answered during the replay", func() bool { return len(replies) > 0 })
+	if reply := <-replies; reply.Outcome != replica.OutcomeReturned {
+		t.Errorf("the write has the outcome %d; expected OutcomeReturned", reply.Outcome)
+	}
+	finishReplay()
 	testutil.WaitUntil(t, "the loop is no longer blocked", func() bool { return !p.IsBlocked() })
 }

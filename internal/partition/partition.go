@@ -189,9 +189,9 @@ func (p *Partition) runLoop(ctx context.Context) {
 	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var batch inputs
-	p.executeLog()
 	blockedTimer := time.AfterFunc(blockedTimeout, p.markBlocked)
 	defer blockedTimer.Stop()
+	p.executeLog()
 	for maintenanceTime := maintenanceInterval; ; {
 		now := p.runStep(&batch)
 		if now.Monotonic >= maintenanceTime {
