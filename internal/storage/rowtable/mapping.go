@@ -22,18 +22,20 @@ type mapping struct {
 
 // mapMemory panics if the operating system has no memory, as the Go allocator does.
 func mapMemory(size int, useHugePages bool) mapping {
-	alignment := 1
-	if useHugePages && size == hugePageSize {
-		alignment = hugePageSize
+	if !useHugePages || size != hugePageSize {
+		return mapAligned(size, 1)
 	}
+	m := mapAligned(size, hugePageSize)
+	populateHugePage(m.memory)
+	return m
+}
+
+func mapAligned(size, alignment int) mapping {
 	region, err := unix.Mmap(-1, 0, size+alignment-1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil {
 		panic(fmt.Sprintf("rowtable: map %d bytes: %v", size, err))
 	}
 	memory := region[-uintptr(unsafe.Pointer(&region[0]))%uintptr(alignment):][:size:size]
-	if alignment == hugePageSize {
-		populateHugePage(memory)
-	}
 	return mapping{memory, region}
 }
 

@@ -147,6 +147,9 @@ func (t *Table) acquireMapping() mapping {
 		return spare.mapping
 	}
 	t.arena.mappedBytes += int64(size)
+	if size == hugePageSize && !t.preallocated.isEmpty() {
+		return t.preallocated.takeMapping()
+	}
 	return mapMemory(size, t.arena.mappedBytes > minHugeTableSize)
 }
 

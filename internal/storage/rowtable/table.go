@@ -59,6 +59,7 @@ type Table struct {
 	hasDroppedKeys                    bool
 	liveSize                          atomic.Int64
 	arena                             arena
+	preallocated                      mappingPool
 }
 
 // maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
@@ -106,6 +107,7 @@ func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
 
 // MarkComplete declares that every row was passed to Apply or LoadRows.
 func (t *Table) MarkComplete() {
+	t.preallocated.releaseMappings()
 	t.hasAllKeys.Store(!t.hasDroppedKeys)
 	t.SetFilter(nil)
 	t.publishStatistics()
@@ -137,6 +139,7 @@ func (t *Table) removeFingerprint(write *Write, measureStored func(key string) u
 }
 
 func (t *Table) dropKeys() {
+	t.preallocated.releaseMappings() // No LoadRows follows.
 	t.hasDroppedKeys = true
 	t.hasAllKeys.Store(false)
 	t.SetFilter(nil)
@@ -179,6 +182,7 @@ func getUnknownSize(string) uint32 { return UnknownSize }
 
 // LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
 func (t *Table) LoadRows(rows []Write) {
+	t.preallocateSegments()
 	t.visitWrites(rows, func(hash keyHash, write *Write) {
 		if !t.arena.hasEvictedSegment {
 			t.applyWrite(hash, write, getUnknownSize)

@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// warmUpReaderCount goroutines read key ranges, and one writes the table.
-	warmUpReaderCount = 3
+	// warmUpReaderCount goroutines read key ranges, and one writes the table. They outnumber the cores, since they wait for the disk.
+	warmUpReaderCount = 6
 	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
-	warmUpStepBytes = 2 << 20
+	warmUpStepBytes = 1 << 20
 	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
 	warmUpChunkBytes = 64 << 10
-	warmUpChunkCount = 16 * warmUpReaderCount
+	warmUpChunkCount = 8 * warmUpReaderCount
 )
 
 // keyRange is [from, to). A nil to is unbounded.
