@@ -60,8 +60,8 @@ type Operation struct {
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
 	Slot      uint16
 	CostClass CostClass
-	// ResendCount rises each time that the router sends the operation again after a refusal.
-	ResendCount uint8
+	// IsPipelined is set by the router if the partition has yet to answer an earlier operation of the session.
+	IsPipelined bool
 	// Keys are distinct and ascending, and include tokens and watched and checked keys.
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
@@ -87,12 +87,9 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
-	isPiece, hasWatch, isResent := operation.Participation != nil, operation.Watch != 0, operation.ResendCount != 0
-	if codec.Flags(c, &operation.HasScript, &isPiece, &hasWatch, &isResent); hasWatch {
+	isPiece, hasWatch := operation.Participation != nil, operation.Watch != 0
+	if codec.Flags(c, &operation.HasScript, &isPiece, &hasWatch, &operation.IsPipelined); hasWatch {
 		codec.Unsigned(c, &operation.Watch)
-	}
-	if isResent {
-		codec.Unsigned(c, &operation.ResendCount)
 	}
 	if isPiece {
 		if c.IsDecoding() {

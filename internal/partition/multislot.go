@@ -28,10 +28,9 @@ type readWatch struct {
 // refusedKeys are those of a session's operations that its router will send again. Later operations on them, which it sent
 // before it knew that, are returned too. The router would otherwise have to refuse the earlier ones as overtaken.
 type refusedKeys struct {
-	keys        map[order.KeyHash]bool
-	hasScript   bool
-	resendCount uint8
-	startTime   time.Duration
+	keys       map[order.KeyHash]bool
+	hasScript  bool
+	updateTime time.Duration
 }
 
 var replyWatchStarted = router.NewExecutedReply([]byte(resp.OK))
@@ -69,9 +68,10 @@ func (p *Partition) endReadWatch(id command.WatchID) (hasChanged bool) {
 func (p *Partition) HasPieces() bool { return p.options.Machine.HasPieces() }
 
 // interceptResult returns finish, or for an operation on several slots a function that also checks its watch and records its refusal.
+// After such a refusal it does so for all operations of the session, since the replica may return those that are sent again.
 func (p *Partition) interceptResult(submitted *submission, finish func(replica.Result)) func(replica.Result) {
 	spansSlots := submitted.operation.Participation != nil || submitted.operation.HasKeysInSeveralSlots()
-	if !spansSlots && submitted.operation.Watch == 0 {
+	if !spansSlots && submitted.operation.Watch == 0 && p.multiSlot.findRefusals(submitted.session) == nil {
 		return finish
 	}
 	session, operation := submitted.session, submitted.operation
@@ -79,11 +79,19 @@ func (p *Partition) interceptResult(submitted *submission, finish func(replica.R
 		if operation.Watch != 0 && p.endReadWatch(operation.Watch) {
 			result.Reply = router.ReplyChanged.Data
 		}
-		if spansSlots && (result.Outcome == replica.OutcomeMoved || result.Outcome == replica.OutcomeReturned) {
+		if spansSlots && result.Outcome == replica.OutcomeMoved || result.Outcome == replica.OutcomeReturned {
 			p.recordRefusal(session, &operation)
 		}
 		finish(result)
 	}
+}
+
+// findRefusals returns nil unless session has had a refusal within about the last request timeout.
+func (m *multiSlotState) findRefusals(session router.Session) *refusedKeys {
+	if len(m.refusals) == 0 {
+		return nil
+	}
+	return m.refusals[session]
 }
 
 func (p *Partition) recordRefusal(session router.Session, operation *command.Operation) {
@@ -92,27 +100,31 @@ func (p *Partition) recordRefusal(session router.Session, operation *command.Ope
 		m.refusals = map[router.Session]*refusedKeys{}
 	}
 	if m.refusals[session] == nil {
-		m.refusals[session] = &refusedKeys{keys: map[order.KeyHash]bool{}, resendCount: operation.ResendCount, startTime: p.now.Monotonic}
+		m.refusals[session] = &refusedKeys{keys: map[order.KeyHash]bool{}}
 	}
 	refused := m.refusals[session]
-	refused.hasScript = refused.hasScript || operation.HasScript
+	refused.hasScript, refused.updateTime = refused.hasScript || operation.HasScript, p.now.Monotonic
 	for _, key := range operation.Keys {
 		refused.keys[key] = true
 	}
 }
 
+// clearKnownRefusals must see each operation as it arrives. Unless it is pipelined, its router has received every refusal of the session.
+func (p *Partition) clearKnownRefusals(submitted *submission) {
+	if refused := p.multiSlot.findRefusals(submitted.session); refused != nil && !submitted.operation.IsPipelined {
+		clear(refused.keys)
+		refused.hasScript = false
+	}
+}
+
 // followsRefusal reports whether submitted must be returned, because it would overtake an operation with refusedKeys.
 func (p *Partition) followsRefusal(submitted *submission) bool {
-	if len(p.multiSlot.refusals) == 0 {
+	operation, refused := &submitted.operation, p.multiSlot.findRefusals(submitted.session)
+	if refused == nil || len(refused.keys) == 0 {
 		return false
 	}
-	operation, refused := &submitted.operation, p.multiSlot.refusals[submitted.session]
 	isRefused := func(key order.KeyHash) bool { return refused.keys[key] }
-	if refused == nil || !refused.hasScript && !operation.HasScript && !slices.ContainsFunc(operation.Keys, isRefused) {
-		return false
-	}
-	if operation.ResendCount > refused.resendCount {
-		delete(p.multiSlot.refusals, submitted.session)
+	if !refused.hasScript && !operation.HasScript && !slices.ContainsFunc(operation.Keys, isRefused) {
 		return false
 	}
 	p.recordRefusal(submitted.session, operation)
@@ -131,5 +143,5 @@ func (p *Partition) expireMultiSlotState() {
 			p.endReadWatch(id)
 		}
 	}
-	maps.DeleteFunc(m.refusals, func(_ router.Session, refused *refusedKeys) bool { return refused.startTime < oldestStartTime })
+	maps.DeleteFunc(m.refusals, func(_ router.Session, refused *refusedKeys) bool { return refused.updateTime < oldestStartTime })
 }

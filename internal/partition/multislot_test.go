@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -52,21 +51,33 @@ func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
 	expectReply(command.KindRead, command.UnwatchedPart, changed)
 }
 
-func TestSuccessorsOfARefusedPieceAreReturnedUntilItIsResent(t *testing.T) {
+func TestSuccessorsOfARefusedPieceAreReturnedUntilTheirFlowHasDrained(t *testing.T) {
 	p := newUnstartedPartition(t)
-	piece := submission{operation: compileOperation(t, "DEL", "a")}
-	piece.operation.Participation = &command.Participation{}
-	p.interceptResult(&piece, func(replica.Result) {})(replica.Result{Outcome: replica.OutcomeReturned})
-	piece.operation.ResendCount++
-	var areReturned []bool
-	for _, next := range []submission{
-		{operation: compileOperation(t, "DEL", "b")}, {operation: compileOperation(t, "DEL", "a"), session: router.Session{Number: 1}},
-		{operation: compileOperation(t, "DEL", "a", "b")}, {operation: compileOperation(t, "GET", "b")},
-		piece, {operation: compileOperation(t, "DEL", "a")},
-	} {
-		areReturned = append(areReturned, p.followsRefusal(&next))
+	newSubmission := func(isPipelined bool, arguments ...string) *submission {
+		operation := compileOperation(t, arguments...)
+		operation.IsPipelined = isPipelined
+		return &submission{operation: operation}
 	}
-	if expected := []bool{false, false, true, true, false, false}; !slices.Equal(areReturned, expected) {
-		t.Errorf("followsRefusal returned %v, expected %v", areReturned, expected)
+	returnOperation := func(returned *submission) {
+		p.interceptResult(returned, func(replica.Result) {})(replica.Result{Outcome: replica.OutcomeReturned})
 	}
+	expectReturned := func(expected bool, next *submission) {
+		t.Helper()
+		if p.clearKnownRefusals(next); p.followsRefusal(next) != expected {
+			t.Errorf("followsRefusal returned %t, expected %t", !expected, expected)
+		}
+	}
+	piece, ofOtherSession := newSubmission(false, "DEL", "a"), newSubmission(true, "DEL", "a")
+	piece.operation.Participation, ofOtherSession.session.Number = &command.Participation{}, 1
+	returnOperation(piece)
+	expectReturned(false, newSubmission(true, "DEL", "b"))
+	expectReturned(false, ofOtherSession)
+	expectReturned(true, newSubmission(true, "DEL", "a", "b"))
+	expectReturned(true, newSubmission(true, "GET", "b"))
+	expectReturned(false, newSubmission(false, "DEL", "c"))
+	expectReturned(false, newSubmission(true, "DEL", "a"))
+
+	returnOperation(newSubmission(true, "DEL", "a"))
+	expectReturned(true, newSubmission(true, "GET", "a"))
+	expectReturned(false, piece)
 }

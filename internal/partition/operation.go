@@ -73,6 +73,7 @@ func (p *Partition) startOperations(arrived []submission) {
 	remainingCount, sliceStart, hasSliceEnded := 0, time.Now(), false
 	for index := range arrived {
 		submitted := &arrived[index]
+		p.clearKnownRefusals(submitted)
 		isStaleRead := submitted.operation.Kind == command.KindStaleRead
 		switch {
 		case submitted.isSlotMigrationStep:

@@ -168,6 +168,9 @@ func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 			return
 		}
 	}
+	if lead > 0 { // A timestamp just above the horizon would be taken by the next retry of any request.
+		lead = max(lead, s.horizon.Sub(r.now.Timestamp)-s.role.Offset)
+	}
 	// A random increment makes it unlikely that two transactions get one timestamp.
 	nonce := attemptID(r.random())
 	t.lastOfferTime = max(r.now.Timestamp, min(t.lastOfferTime, r.now.Timestamp.Add(offerMargin))) + timestampStep*order.Timestamp(1+nonce>>60)
@@ -243,6 +246,7 @@ func (r *Replica) receiveOffer(id uint64, received offer) {
 		t.startRound(n)
 	case n.state != stateAssigned || received.voidAttempt != n.agreement.attempt:
 	case received.retryLead > 0: // The session's later requests follow on the retry lane.
+		n.request.exclusionCount = max(n.request.exclusionCount-1, 0) // Only an abort in this partition doubles its lead.
 		r.resolveAttempt(n.request, stateAborted)
 	default:
 		r.resolveAttempt(n.request, stateNoEffect)

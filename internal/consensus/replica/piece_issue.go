@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -25,6 +26,8 @@ type scheduledPiece struct {
 	dueTime     order.Timestamp
 	negotiation *negotiation
 	attempt     attemptID
+	timestamp   order.Timestamp
+	lane        lane
 }
 
 // deriveAgreement returns false until each participant has made an offer in the current round. The timestamp lacks its stream.
@@ -63,8 +66,30 @@ func (r *Replica) scheduleIfAgreed(n *negotiation) {
 	derived.timestamp += order.Timestamp(s.id)
 	n.state, n.agreement = stateScheduled, derived
 	dueTime := derived.timestamp.Add(-s.role.Offset - r.estimateForwardDelay(s) - derived.retryLead)
-	index := sort.Search(len(t.scheduled), func(index int) bool { return t.scheduled[index].dueTime > dueTime })
-	t.scheduled = slices.Insert(t.scheduled, index, scheduledPiece{dueTime, n, derived.attempt})
+	t.schedulePiece(scheduledPiece{dueTime, n, derived.attempt, derived.timestamp, derived.lane})
+}
+
+// schedulePiece keeps the pieces of the retry lane in the order of their timestamps, although their leads differ.
+// One with a long lead would otherwise be issued first, and make the others late in every round.
+func (t *negotiationTable) schedulePiece(added scheduledPiece) {
+	for index := 0; added.lane == retryLane && index < len(t.scheduled); index++ {
+		switch other := &t.scheduled[index]; {
+		case other.lane != retryLane:
+		case other.timestamp > added.timestamp:
+			added.dueTime = min(added.dueTime, other.dueTime)
+		default:
+			other.dueTime = min(other.dueTime, added.dueTime)
+		}
+	}
+	if added.lane == retryLane {
+		slices.SortStableFunc(t.scheduled, compareScheduledPieces)
+	}
+	index := sort.Search(len(t.scheduled), func(index int) bool { return compareScheduledPieces(t.scheduled[index], added) > 0 })
+	t.scheduled = slices.Insert(t.scheduled, index, added)
+}
+
+func compareScheduledPieces(a, b scheduledPiece) int {
+	return cmp.Or(cmp.Compare(a.dueTime, b.dueTime), cmp.Compare(a.timestamp, b.timestamp))
 }
 
 // limitIntervalForPieces shortens the time from the last flush to the next, so that it issues the first scheduled piece.
@@ -102,8 +127,9 @@ func (r *Replica) assignPiece(n *negotiation, e *epoch) bool {
 		q.excludedEpoch, q.exclusionCount = e.number, 1
 	}
 	isLate := agreed.participants[agreed.findParticipant(r.transactions.partition)].epoch != e.number || agreed.timestamp <= s.horizon
+	lead := max(agreed.retryLead+r.estimateForwardDelay(s), agreed.timestamp.Sub(r.now.Timestamp)-s.role.Offset) // schedulePiece may advance it.
 	if isLate || r.checkRequest(q) != ClaimValid || r.IsBlocked(q.Keys, q.Payload) || q.IsAbandoned != nil && q.IsAbandoned() ||
-		!r.assignAttempt(q, s, agreed.retryLead+r.estimateForwardDelay(s)) {
+		!r.assignAttempt(q, s, lead) {
 		return false
 	}
 	p := q.attempt

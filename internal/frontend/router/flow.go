@@ -176,6 +176,9 @@ func (f *flow) removeFromRoute(r *request) {
 func (c *core) dispatchRequest(r *request) {
 	f := r.flow
 	r.state, r.dispatchTime = stateOutstanding, c.now
+	if !f.isForwarded {
+		r.operation.IsPipelined = f.outstandingCount > 0
+	}
 	f.outstandingCount++
 	f.outstandingBytes += len(r.operation.Payload)
 	if f.route.link != nil {

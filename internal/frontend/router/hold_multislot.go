@@ -42,14 +42,9 @@ func (c *core) awaitDependentRequests(h *hold) {
 // moveToHold replaces the dispatch of a request for which mustEnterHold is true.
 func (c *core) moveToHold(r *request) {
 	r.isMoved = true
-	c.holdForResending(r.flow.key.session, r.task)
+	c.holdTask(r.flow.key.session, &r.task)
 	c.scheduleHold(r.hold)
 	c.finishRequest(r)
-}
-
-func (c *core) holdForResending(session Session, t task) {
-	t.operation.ResendCount++
-	c.holdTask(session, &t)
 }
 
 // scheduleHold defers advanceHold for h, which may be nil.

@@ -18,7 +18,6 @@ func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	r.flow.removeFromRoute(r)
 	r.state, r.refusalData = stateReturned, string(reply.Data)
 	r.flow.returnedCount++
-	r.operation.ResendCount++
 	c.advanceFlow(r.flow)
 }
 

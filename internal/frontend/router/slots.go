@@ -186,6 +186,6 @@ func (c *core) handleMovedReply(r *request, reply Reply) Reply {
 		return ReplyNoQuorum
 	}
 	r.isMoved = true
-	c.holdForResending(r.flow.key.session, r.task)
+	c.holdTask(r.flow.key.session, &r.task)
 	return reply
 }

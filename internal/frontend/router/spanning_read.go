@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -74,6 +75,11 @@ func (c *core) startWatches(read *spanningRead) {
 }
 
 func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
+	// A slot may have moved while the watches started. No hold would await a part with those claims.
+	if slices.ContainsFunc(read.parts, func(part command.Operation) bool { return c.table.Supersedes(part.Claims) }) {
+		c.repeatConnectedReads(read)
+		return
+	}
 	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
 	for index := 0; index < len(read.parts) && !read.isFinished; index++ {
 		read.parts[index].Watch = watch

@@ -79,7 +79,6 @@ func (c *core) startTransaction(t *transaction, parts []command.Operation) {
 
 // deriveTask returns a task with the order and the deadline of t.
 func (t *task) deriveTask(operation command.Operation, receiveReply func(Reply)) *task {
-	operation.ResendCount = t.operation.ResendCount
 	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index}
 }
 
@@ -121,7 +120,7 @@ func (c *core) advanceTransaction(t *transaction) {
 		c.refusePieces(t, ReplyNoQuorum)
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.state != stateWaiting }):
 	case slices.ContainsFunc(t.pieces, (*request).mustEnterHold):
-		c.holdForResending(t.session, t.task)
+		c.holdTask(t.session, &t.task)
 		for _, r := range t.pieces {
 			r.isMoved = true
 		}

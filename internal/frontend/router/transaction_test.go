@@ -174,3 +174,33 @@ func TestLaterReadsAreRepeatedWithAReadOfSeveralPartitions(t *testing.T) {
 		s.expectIdle()
 	}
 }
+
+func TestReadOfSeveralPartitionsIsRepeatedIfASlotMovesWhileItsWatchesStart(t *testing.T) {
+	s := newSlotScript(t)
+	s.recordTransactions()
+	s.submitLines("MGET a b d")
+	s.expectSent("0:b?", "1:ad?")
+	s.sent[1].done(replyOK)
+	s.mergeTable(moveKey("a", 0))
+	s.sent[0].done(replyOK)
+	s.expectSent("[0:ab]", "[1:d]")
+	s.answerSent(2, "*3\r\n+a\r\n+b\r\n+d\r\n")
+	s.answerSent(3, "*3\r\n+a\r\n+b\r\n+d\r\n")
+	s.expectReply("MGET a b d", "*3\r\n+a\r\n+b\r\n+d\r\n")
+	s.expectIdle()
+}
+
+func TestOperationIsPipelinedUnlessItsFlowHasDrained(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1", "SET d 2")
+	s.expectSent("1:a=1", "1:d=2")
+	s.returnSent(1)
+	s.submitLines("SET a 3")
+	s.sent[0].done(replyOK)
+	s.expectSent("1:d=2", "1:a=3")
+	for index, expected := range []bool{false, true, false, true} {
+		if actual := s.sent[index].operation.IsPipelined; actual != expected {
+			t.Errorf("IsPipelined of operation %d is %t, expected %t", index, actual, expected)
+		}
+	}
+}
