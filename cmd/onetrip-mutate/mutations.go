@@ -10,6 +10,7 @@ var mutations = slices.Concat(
 	collectionRowMutations,
 	transferMutations,
 	cutMutations,
+	followMutations,
 	upgradeMutations,
 	clientMutations,
 	collectionCommandMutations,

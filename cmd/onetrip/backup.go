@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/backup/changelog"
 )
 
 // addTransferFlags returns a function that returns the options in the command's flags.
@@ -25,7 +27,8 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --address ADMIN --output DIR",
 		Short: "Write a backup of a running cluster",
 		Long: "Write a backup while traffic flows. It holds every write that was acknowledged before it began,\n" +
-			"with expiry times, refunds and tokens, and each hash slot is as of one instant.",
+			"with expiry times, refunds and tokens, and each hash slot is as of one instant.\n" +
+			"With --follow it then appends every change until SIGINT or SIGTERM, for restore --until.",
 		Args: cobra.NoArgs,
 	}
 	var directory string
@@ -34,6 +37,8 @@ func newBackupCommand() *cobra.Command {
 	isSalvage := command.Flags().Bool("salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
 	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has")
 	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: accept data in which an earlier release may have left a restore unfinished; the keys that it had not written are missing")
+	isFollowing := command.Flags().Bool("follow", false, "after the snapshot, append every change until SIGINT or SIGTERM")
+	command.MarkFlagsMutuallyExclusive("follow", "salvage")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var manifest *backup.Manifest
 		switch {
@@ -44,11 +49,15 @@ func newBackupCommand() *cobra.Command {
 			err = errors.New("--partial-restore needs --salvage")
 		case *earlierDirectory != "":
 			err = errors.New("--fill-from needs --salvage")
+		case *isFollowing:
+			manifest, err = backup.FollowBackup(command.Context(), getOptions(), directory, func(snapshot *backup.Manifest) {
+				fmt.Fprintf(command.OutOrStdout(), "following the changes since %s, after a snapshot of %d keys\n", changelog.FormatTime(snapshot.Coverage.Start), snapshot.KeyCount)
+			})
 		default:
 			manifest, err = backup.CreateBackup(command.Context(), getOptions(), directory)
 		}
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "wrote %s to %s\n", describeBackup(manifest), directory)
+			fmt.Fprintf(command.OutOrStdout(), "wrote %s to %s%s\n", describeBackup(manifest), directory, describeCoverage(manifest))
 		}
 		return err
 	}
@@ -60,8 +69,18 @@ func describeBackup(manifest *backup.Manifest) string {
 	if manifest.IsSalvage {
 		kind = "salvage backup"
 	}
-	return fmt.Sprintf("the %s of cluster %q at %s (%d keys, %.1f MiB)", kind, manifest.Cluster,
-		manifest.StartTime.Format(time.RFC3339), manifest.KeyCount, float64(manifest.ByteCount)/(1<<20))
+	stateTime := manifest.StartTime.Format(time.RFC3339)
+	if !manifest.Until.IsZero() {
+		stateTime = manifest.Until.Format(time.RFC3339Nano)
+	}
+	return fmt.Sprintf("the %s of cluster %q at %s (%d keys, %.1f MiB)", kind, manifest.Cluster, stateTime, manifest.KeyCount, float64(manifest.ByteCount)/(1<<20))
+}
+
+func describeCoverage(manifest *backup.Manifest) string {
+	if manifest.Coverage.IsEmpty() {
+		return ""
+	}
+	return fmt.Sprintf("; it covers %v", manifest.Coverage)
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -75,8 +94,18 @@ func newRestoreCommand() *cobra.Command {
 	var directory string
 	getOptions := addTransferFlags(command)
 	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
+	untilText := command.Flags().String("until", "", "restore a backup of --follow as of this RFC 3339 `time`, instead of the last that it covers")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		manifest, err := backup.RestoreBackup(command.Context(), getOptions(), directory)
+		var until *time.Time
+		if command.Flags().Changed("until") {
+			// RFC 3339 also allows lower case, and a space before the hour.
+			parsed, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(strings.TrimSpace(*untilText)), " ", "T", 1))
+			if err != nil {
+				return fmt.Errorf("--until %q is not an RFC 3339 time with a zone, such as 2027-01-09T14:30:00Z or 2027-01-09T15:30:00.250+01:00", *untilText)
+			}
+			until = &parsed
+		}
+		manifest, err := backup.RestoreBackupUntil(command.Context(), getOptions(), directory, until)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "restored %s\n", describeBackup(manifest))
 		}
@@ -96,7 +125,7 @@ func newCheckBackupCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		manifest, err := backup.CheckBackup(command.Context(), directory, command.ErrOrStderr())
 		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "%s is intact\n", describeBackup(manifest))
+			fmt.Fprintf(command.OutOrStdout(), "%s is intact%s\n", describeBackup(manifest), describeCoverage(manifest))
 		}
 		return err
 	}

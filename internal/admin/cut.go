@@ -39,6 +39,8 @@ type CutSnapshot struct {
 type CutLease struct {
 	ID         CutID `json:"id"`
 	IsReleased bool  `json:"is_released,omitempty"`
+	// IsForChanges makes the replicas retain their changes for a ChangeRead, instead of a snapshot. The client chooses the ID.
+	IsForChanges bool `json:"is_for_changes,omitempty"`
 }
 
 // FindSnapshot returns the snapshot that has the rows of firstSlot, and the last consecutive slot for which that holds too.

@@ -100,6 +100,15 @@ type RowRead struct {
 	Speed float64 `json:"speed"`
 }
 
+// ChangeRead asks for the changes of a partition above a position, which needs a CutLease with IsForChanges. It fails
+// with ErrCutLost if the replicas do not retain them, and with ErrInvalid once one of Slots has moved.
+type ChangeRead struct {
+	Partition slotmap.PartitionID `json:"partition"`
+	After     order.Position      `json:"after"`
+	// Slots are those of the cut that the changes follow.
+	Slots slotmap.Table `json:"slots"`
+}
+
 // RowWrite describes a chunk of rows. Repeating it with the same rows has no further effect.
 type RowWrite struct {
 	// ID is unique to the chunk.
@@ -161,25 +170,29 @@ type DataServer interface {
 	CreateCut(ctx context.Context, _ struct{}) (PinnedCut, error)
 	UpdateCutLease(ctx context.Context, lease CutLease) (struct{}, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
+	OpenChanges(ctx context.Context, read ChangeRead) (io.Reader, error)
 	// WriteRows stores a row stream, and writes a RowWriteResult to output.
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
 }
 
-// NewDataRoutes returns the routes of server. All require AccessAdmin, because they expose every value and token.
-func NewDataRoutes(server DataServer) []Route {
-	readRows := func(writer http.ResponseWriter, request *http.Request) {
-		var read RowRead
+func newStreamHandler[Read any](openStream func(context.Context, Read) (io.Reader, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		var read Read
 		var stream io.Reader
 		err := json.NewDecoder(request.Body).Decode(&read)
 		if err != nil {
 			err = fmt.Errorf("%w: %w", ErrInvalid, err)
-		} else if stream, err = server.OpenRows(request.Context(), read); err == nil {
+		} else if stream, err = openStream(request.Context(), read); err == nil {
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			_, _ = io.Copy(flushingWriter{writer}, stream) // The client finds a failed stream truncated.
 			return
 		}
 		writeResponse(writer, nil, err)
 	}
+}
+
+// NewDataRoutes returns the routes of server. All require AccessAdmin, because they expose every value and token.
+func NewDataRoutes(server DataServer) []Route {
 	writeRows := func(writer http.ResponseWriter, request *http.Request) {
 		var write RowWrite
 		body, err := io.ReadAll(newAcknowledgingReader(request.Body, writer))
@@ -204,7 +217,8 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
 		NewJSONRoute("POST /data/cut", AccessAdmin, server.CreateCut),
 		NewJSONRoute("POST /data/cut-lease", AccessAdmin, server.UpdateCutLease),
-		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
+		{Pattern: "POST /data/read", Handler: newStreamHandler(server.OpenRows)},
+		{Pattern: "POST /data/changes", Handler: newStreamHandler(server.OpenChanges)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
 	}
 }
@@ -267,11 +281,20 @@ func (c Client) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhas
 
 // ReadRows returns a row stream, which the caller must check for completeness and close.
 func (c Client) ReadRows(ctx context.Context, read RowRead) (io.ReadCloser, error) {
+	return c.openStream(ctx, "/data/read", read)
+}
+
+// ReadChanges returns a stream of package changestream, which the caller must close.
+func (c Client) ReadChanges(ctx context.Context, read ChangeRead) (io.ReadCloser, error) {
+	return c.openStream(ctx, "/data/changes", read)
+}
+
+func (c Client) openStream(ctx context.Context, path string, read any) (io.ReadCloser, error) {
 	body, err := json.Marshal(read)
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.SendRequest(ctx, http.MethodPost, "/data/read", bytes.NewReader(body))
+	response, err := c.SendRequest(ctx, http.MethodPost, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

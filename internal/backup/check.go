@@ -23,12 +23,18 @@ const maxConcurrentChecks = 8
 type storedBackup struct {
 	*Manifest
 	directory string
+	// recovery is nil unless changes are applied to the snapshot.
+	recovery *recovery
 	// checkFiles marks the slots that have a row, those in which a key has a refund, and the first slot of each file with pages.
 	hasRows, hasRefunds, hasPages [slotmap.SlotCount]bool
 }
 
 // scanFile visits the rows of one of the backup's files.
 func (b *storedBackup) scanFile(listed backupFile, visit func(rowformat.Row) error) error {
+	if file := b.recovery.getFile(listed.FirstSlot); file != nil {
+		_, err := scanPart(file, visit)
+		return err
+	}
 	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
 	if err != nil {
 		return err
@@ -39,19 +45,20 @@ func (b *storedBackup) scanFile(listed backupFile, visit func(rowformat.Row) err
 
 // CheckBackup reads a whole backup, and refuses one that is incomplete, damaged or in an unknown format.
 func CheckBackup(ctx context.Context, directory string, progressOutput io.Writer) (*Manifest, error) {
-	manifest, err := readManifest(directory)
+	b, err := openBackup(ctx, directory, nil, progressOutput)
 	if err != nil {
 		return nil, err
 	}
-	b := &storedBackup{Manifest: manifest, directory: directory}
-	return manifest, b.checkFiles(ctx, progressOutput)
+	defer b.closeFiles()
+	return b.Manifest, b.checkFiles(ctx, progressOutput)
 }
 
 var errUnreadableRows = errors.New("its checksum matches, but this binary cannot read its rows")
 
-func (b *storedBackup) checkFiles(ctx context.Context, progressOutput io.Writer) error {
+// checkFiles also applies the changes, if the backup has any.
+func (b *storedBackup) checkFiles(parent context.Context, progressOutput io.Writer) error {
 	bar := progress.StartBar(progressOutput, "check", b.KeyCount, "keys")
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentChecks))
 	for _, listed := range b.Files {
 		group.Go(func() error {
@@ -68,8 +75,10 @@ func (b *storedBackup) checkFiles(ctx context.Context, progressOutput io.Writer)
 		})
 	}
 	err := group.Wait()
-	bar.Finish(err)
-	return err
+	if bar.Finish(err); err != nil || b.recovery == nil {
+		return err
+	}
+	return b.applyChanges(parent, progressOutput)
 }
 
 func (b *storedBackup) checkFile(listed backupFile) error {
@@ -89,11 +98,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 	}
 	var found part
 	found.Header, err = scanPart(file, func(row rowformat.Row) error {
-		b.hasRows[row.GetSlot()] = true // No two files share a slot.
-		b.hasPages[listed.FirstSlot] = b.hasPages[listed.FirstSlot] || row.StorageKey[0] == rowformat.RowPage
-		if found.countRow(row); row.HasRefunds() {
-			b.hasRefunds[row.GetSlot()] = true
-		}
+		b.countRow(listed.FirstSlot, &found, row)
 		return nil
 	})
 	if err != nil {
@@ -103,4 +108,13 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 		return fmt.Errorf("%s holds %+v; the manifest lists %+v", file.Name(), found, listed.part)
 	}
 	return nil
+}
+
+// countRow records a row of the file that starts at firstSlot.
+func (b *storedBackup) countRow(firstSlot uint16, found *part, row rowformat.Row) {
+	b.hasRows[row.GetSlot()] = true // No two files share a slot.
+	b.hasPages[firstSlot] = b.hasPages[firstSlot] || row.StorageKey[0] == rowformat.RowPage
+	if found.countRow(row); row.HasRefunds() {
+		b.hasRefunds[row.GetSlot()] = true
+	}
 }

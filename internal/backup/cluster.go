@@ -111,17 +111,27 @@ type localError struct{ error }
 
 func (e localError) Unwrap() error { return e.error }
 
+func (c *cluster) getCurrentClient() (client admin.Client, failoverCount int64) {
+	client, failoverCount = c.Client, c.failoverCount.Load()
+	client.Address = c.target.AdminAddresses[int(failoverCount)%len(c.target.AdminAddresses)]
+	return client, failoverCount
+}
+
+// isRefusal reports whether every node would answer a request with err.
+func isRefusal(err error) bool {
+	return errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated)
+}
+
 // retryRequest calls attempt until it succeeds, and changes the node after each failure.
 func (c *cluster) retryRequest(ctx context.Context, attempt attemptFunc) error {
 	var firstErr error
 	var deadline time.Time
 	for {
-		client, failoverCount := c.Client, c.failoverCount.Load()
-		client.Address = c.target.AdminAddresses[int(failoverCount)%len(c.target.AdminAddresses)]
+		client, failoverCount := c.getCurrentClient()
 		err := runAttempt(ctx, client, attempt)
 		_, isLocal := errors.AsType[localError](err)
 		switch {
-		case err == nil || isLocal || errors.Is(err, admin.ErrCutLost) || errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated):
+		case err == nil || isLocal || errors.Is(err, admin.ErrCutLost) || isRefusal(err):
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -27,6 +27,10 @@ func downloadCut(ctx context.Context, options Options, run func(download) error)
 	if err != nil {
 		return err
 	}
+	return c.downloadCut(ctx, run)
+}
+
+func (c *cluster) downloadCut(ctx context.Context, run func(download) error) error {
 	initialPhase, err := c.checkNoRestore(ctx)
 	if err != nil {
 		return err
@@ -46,7 +50,7 @@ func downloadCut(ctx context.Context, options Options, run func(download) error)
 		if err != nil {
 			return err
 		}
-		releaseLease := c.startLeaseRenewal(ctx, pinned.ID)
+		releaseLease := c.startLeaseRenewal(ctx, admin.CutLease{ID: pinned.ID}, leaseRenewalInterval)
 		err = run(download{cluster: c, cut: &pinned, openStream: readFromCluster, checkResult: checkResult})
 		if releaseLease(); !errors.Is(err, admin.ErrCutLost) || cutCount == maxCutCount {
 			return err
@@ -55,19 +59,20 @@ func downloadCut(ctx context.Context, options Options, run func(download) error)
 	}
 }
 
-// startLeaseRenewal keeps the snapshots of a cut open until releaseLease is called. Errors are ignored: a read
+func (c *cluster) updateLease(ctx context.Context, lease admin.CutLease) error {
+	return c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
+		return client.UpdateCutLease(ctx, lease)
+	})
+}
+
+// startLeaseRenewal renews lease at each interval until releaseLease is called. Errors are ignored: a read
 // reports a lease that has ended early, and one that is not released expires.
-func (c *cluster) startLeaseRenewal(ctx context.Context, id admin.CutID) (releaseLease func()) {
-	updateLease := func(ctx context.Context, lease admin.CutLease) {
-		_ = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
-			return client.UpdateCutLease(ctx, lease)
-		})
-	}
+func (c *cluster) startLeaseRenewal(ctx context.Context, lease admin.CutLease, interval time.Duration) (releaseLease func()) {
 	renewalContext, stopRenewal := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		for timer.SleepFor(renewalContext, leaseRenewalInterval) == nil {
-			updateLease(renewalContext, admin.CutLease{ID: id})
+		for timer.SleepFor(renewalContext, interval) == nil {
+			_ = c.updateLease(renewalContext, lease)
 		}
 	})
 	return func() {
@@ -75,6 +80,7 @@ func (c *cluster) startLeaseRenewal(ctx context.Context, id admin.CutID) (releas
 		renewal.Wait()
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaseReleaseTimeout)
 		defer cancel()
-		updateLease(ctx, admin.CutLease{ID: id, IsReleased: true})
+		lease.IsReleased = true
+		_ = c.updateLease(ctx, lease)
 	}
 }

@@ -41,6 +41,8 @@ type jobProgress struct {
 	// Checksum is that of a backup's manifest, or of an import's rows.
 	Checksum        string    `json:"backup"`
 	BackupStartTime time.Time `json:"backup_start_time,omitzero"`
+	// Until is that of the Manifest.
+	Until time.Time `json:"until,omitzero"`
 	// WrittenParts holds, for each pass, the first slots of the parts that it has finished.
 	WrittenParts [][]uint16 `json:"written_files"`
 	// Slots are those in which the job writes rows.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/backup/changelog"
 	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
@@ -42,6 +43,9 @@ type Manifest struct {
 	Files []backupFile `json:"files"`
 	// Checksum is the SHA-256 of the compact JSON of the other fields. It identifies the backup.
 	Checksum string `json:"sha256,omitempty"`
+	// Coverage is that of the backup's change log, and Until the time to which that was applied. Both are zero without one.
+	Coverage changelog.Coverage `json:"-"`
+	Until    time.Time          `json:"-"`
 }
 
 type backupFile struct {

@@ -32,16 +32,23 @@ type restoreRun struct {
 
 // RestoreBackup checks the backup in directory and writes it into an empty cluster, or resumes an
 // interrupted restore of it. Every row is written at most once. The cluster refuses clients until the restore has finished.
+// A backup of FollowBackup is restored to the end of its coverage.
 func RestoreBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
-	manifest, err := readManifest(directory)
+	return RestoreBackupUntil(ctx, options, directory, nil)
+}
+
+// RestoreBackupUntil is RestoreBackup for the state at until, unless that is nil. It refuses a time that the backup does not cover.
+func RestoreBackupUntil(ctx context.Context, options Options, directory string, until *time.Time) (*Manifest, error) {
+	stored, err := openBackup(ctx, directory, until, options.Progress)
 	if err != nil {
 		return nil, err
 	}
+	defer stored.closeFiles()
 	c, err := connectCluster(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	r := &restoreRun{storedBackup: &storedBackup{Manifest: manifest, directory: directory}, cluster: c}
+	manifest, r := stored.Manifest, &restoreRun{storedBackup: stored, cluster: c}
 	if err = r.acquireJob(ctx); err == nil {
 		err = r.runJob(ctx)
 	}
@@ -98,7 +105,9 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 		if err != nil || keyCount > 0 && !r.initialPhase.IsRestoring() {
 			return cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
 		}
-		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime}), false
+		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime, Until: r.Until}), false
+	case j.Progress.Checksum != r.Checksum && j.Progress.BackupStartTime.Equal(r.StartTime) && !j.Progress.Until.IsZero():
+		return fmt.Errorf("the cluster has an unfinished restore of this backup to another time; resume it with --until %s", j.Progress.Until.Format(time.RFC3339Nano))
 	case j.Progress.Checksum != r.Checksum:
 		return fmt.Errorf("the cluster is not empty: it has an unfinished restore of another backup, taken at %s", j.Progress.BackupStartTime.Format(time.RFC3339))
 	default:

@@ -222,7 +222,11 @@ func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{
 		duration = 0
 	}
 	for _, local := range s.Views.GetPartitions() {
-		local.SetPinLease(partition.PinID(lease.ID), duration)
+		if lease.IsForChanges {
+			local.GetChangeHistory().SetLease(uint64(lease.ID), duration, s.getHistoryOptions())
+		} else {
+			local.SetPinLease(partition.PinID(lease.ID), duration)
+		}
 	}
 	return struct{}{}, nil
 }

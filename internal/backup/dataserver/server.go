@@ -65,6 +65,7 @@ func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
 	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)
 	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
+	rpc.AddStreamMethod(s.Calls, methodReadChanges, s.sendChanges)
 	rpc.AddStreamMethod(s.Calls, methodWriteRows, s.receiveChunk)
 	slotowner.AddMethod(s.Calls, methodRaiseRestorePhase, serveRaiseRestorePhase)
 }

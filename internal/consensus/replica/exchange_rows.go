@@ -135,3 +135,13 @@ func (r *Replica) restoreExchangeRows() error {
 	}
 	return r.restoreSuspendedProposals()
 }
+
+// VisitPiecePositions visits the position of each piece of a transaction, if key and value are its input row.
+func VisitPiecePositions(key, value []byte, visit func(slotmap.PartitionID, order.Position)) {
+	if key[0] == rowInput {
+		row := decodeInputRow(value)
+		for index, participant := range row.participants {
+			visit(participant.partition, row.getPosition(index))
+		}
+	}
+}

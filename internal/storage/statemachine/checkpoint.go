@@ -41,6 +41,7 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 		m.batch, m.spareChanges = &batch{changes: m.spareChanges, applied: make(chan struct{})}, nil
 	}
 	if position != m.checkpoint.Position {
+		m.recordHistory(position)
 		m.unappliedBytes -= m.batch.byteCount
 		m.checkpoint.keyCount += m.overlay.journal.moveChanges(position, m.batch)
 		m.unappliedBytes += m.batch.byteCount

@@ -113,6 +113,8 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 		return Checkpoint{}, fmt.Errorf("install snapshot: %w", err)
 	}
 	m.overlay.dropRows()
+	m.history.Clear()
+	m.history.lateExecutions = nil
 	m.feed.FailReaders(feed.ErrSnapshot)
 	m.checkpoint, m.submitted, m.unappliedBytes = staged.header, nil, 0
 	m.sweep.resetScans()

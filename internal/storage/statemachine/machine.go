@@ -72,6 +72,7 @@ type Machine struct {
 	lookahead lookahead
 	dryRunner storeDryRunner
 	feed      feed.Feed
+	history   historyRecorder
 
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
@@ -163,7 +164,10 @@ func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload
 // beginExecution returns the State whose changes are journaled at position, or else just above the last checkpoint.
 func (m *Machine) beginExecution(position order.Position) command.State {
 	if !m.checkpoint.Position.IsBefore(position) { // The proposal was suspended.
+		m.addLateExecution(position)
 		position = m.checkpoint.Position.GetNext()
+	} else if len(m.history.lateExecutions) > 0 && position == m.checkpoint.Position.GetNext() {
+		m.addLateExecution(position)
 	}
 	m.overlay.position = position
 	return m.beginCommand()

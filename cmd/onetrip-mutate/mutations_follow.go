@@ -1,0 +1,32 @@
+package main
+
+const (
+	alternatingHistoryTest = "storage/statemachine.TestHistoriesOfAlternatingReplicasGiveTheRowsAtEachPosition"
+	restorePositionsTest   = "backup/changelog.TestPositionsSplitNoTransactionAndNeedCoverage"
+	changeStreamTest       = "backup/dataserver.TestChangesEndAtAFencedSlotOrARestore"
+)
+
+// followMutations breaks rules X20 to X22 in docs/transaction-safety.md.
+var followMutations = []mutation{
+	{"rule X20: a log accepts a gap", "backup/changelog/coverage.go",
+		"batch.After != line.position", "batch.After.IsBefore(line.position)",
+		"backup/changelog.TestWriterRefusesGapsAndRepetitions"},
+	{"rule X20: a range passes a suspended proposal", "storage/statemachine/history.go",
+		"position, m.feed.CompletePosition,", "position, position,",
+		alternatingHistoryTest},
+	{"rule X20: a suspended proposal's changes have the position of a checkpoint", "storage/statemachine/history.go",
+		"recorded.Position = latePosition", "_ = latePosition",
+		alternatingHistoryTest},
+	{"rule X20: a range includes dropped changes", "storage/changehistory/history.go",
+		"after.IsBefore(h.start)", "false",
+		"storage/statemachine.TestHistoryIsBoundedAndNeedsALease"},
+	{"rule X20: a range includes an installed snapshot", "storage/statemachine/install.go",
+		"m.history.Clear()", "",
+		"storage/statemachine.TestHistoryEndsAtAnInstalledSnapshot"},
+	{"rule X21: changes continue after a slot is fenced", "backup/dataserver/changes.go",
+		"current.Version > run.Version", "false",
+		changeStreamTest},
+	{"rule X22: a restore splits a transaction", "backup/changelog/log.go",
+		"return positions, l.excludeSplitTransactions(positions)", "return positions, nil",
+		restorePositionsTest},
+}

@@ -1,0 +1,182 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/changehistory"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+// spillBytes is the size from which the buffered changes of a range of slots are written to the spill file.
+const spillBytes = 256 << 10
+
+// extent locates compressed changes in the spill file.
+type extent struct {
+	offset              int64
+	length, changeCount int
+}
+
+// bucket has the changes of one range of slots, in position order: those of extents, and then those of buffer.
+type bucket struct {
+	extents     []extent
+	buffer      []byte
+	changeCount int // of buffer
+}
+
+// partitionState is what applies to all slots of a partition.
+type partitionState struct {
+	tokenBound              []byte
+	unixOffset, legacyDelay time.Duration
+}
+
+// Replay has the changes of a Log up to some positions, divided by ranges of slots.
+type Replay struct {
+	log          *Log
+	compressor   *zstd.Encoder
+	spillFile    *os.File
+	spilledBytes atomic.Int64
+	buckets      [slotmap.SlotCount]*bucket
+	partitions   map[slotmap.PartitionID]*partitionState
+}
+
+// PrepareReplay divides the changes through positions by ranges, which cover all slots and lie in one partition each.
+// The Replay uses spillFile, which must be empty.
+func (l *Log) PrepareReplay(ctx context.Context, positions cut.Positions, ranges []rowstream.SlotRange, spillFile *os.File, progressOutput io.Writer) (*Replay, error) {
+	compressor, err := newCompressor()
+	if err != nil {
+		return nil, err
+	}
+	r := &Replay{log: l, compressor: compressor, spillFile: spillFile, partitions: map[slotmap.PartitionID]*partitionState{}}
+	for _, slots := range ranges {
+		shared := new(bucket)
+		for slot := slots.FirstSlot; slot <= slots.LastSlot; slot++ {
+			r.buckets[slot] = shared
+		}
+	}
+	included, frameCount := map[slotmap.PartitionID][]frameSummary{}, 0
+	for id, frames := range l.frames {
+		end, _ := slices.BinarySearchFunc(frames, positions[id], func(frame frameSummary, position order.Position) int { return frame.after.Compare(position) })
+		r.partitions[id], included[id], frameCount = new(partitionState), frames[:end], frameCount+end
+	}
+	bar := progress.StartBar(progressOutput, "read changes", int64(frameCount), "batches")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for id, frames := range included {
+		group.Go(func() error {
+			for _, frame := range frames {
+				if err := cmp.Or(context.Cause(ctx), r.addFrame(frame, positions[id])); err != nil {
+					return fmt.Errorf("apply the changes at byte %d of %s: %w", frame.offset, l.file.Name(), err)
+				}
+				bar.AddDone(1)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	bar.Finish(err)
+	return r, err
+}
+
+func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
+	batch, _, err := r.log.readFrame(frame.offset)
+	if err != nil {
+		return err
+	}
+	state := r.partitions[batch.Partition]
+	state.unixOffset, state.legacyDelay = batch.UnixOffset, batch.LegacyDelay
+	for _, proposal := range batch.Proposals {
+		if through.IsBefore(proposal.Position) {
+			break
+		}
+		for index := range proposal.Changes {
+			change := &proposal.Changes[index]
+			if string(change.StorageKey) == rowformat.TokenBoundKey {
+				state.tokenBound = slices.Clone(change.Value)
+				continue
+			}
+			// The rows of other slots are an unfinished copy, or the deletion of a former one.
+			if err = rowformat.ValidateStorageKey(change.StorageKey); err == nil && r.log.base.Slots.FindRun(change.GetSlot()).Owner == batch.Partition {
+				err = r.addChange(change)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Replay) addChange(change *changehistory.RowChange) error {
+	b := r.buckets[change.GetSlot()]
+	encoder := codec.NewEncoder(b.buffer)
+	changehistory.SerializeRowChange(encoder, change)
+	if b.buffer, b.changeCount = encoder.GetBytes(), b.changeCount+1; len(b.buffer) < spillBytes {
+		return nil
+	}
+	compressed := r.compressor.EncodeAll(b.buffer, nil)
+	offset := r.spilledBytes.Add(int64(len(compressed))) - int64(len(compressed))
+	b.extents, b.buffer, b.changeCount = append(b.extents, extent{offset, len(compressed), b.changeCount}), b.buffer[:0], 0
+	_, err := r.spillFile.WriteAt(compressed, offset)
+	return err
+}
+
+// ScanRows visits the rows that a backup at the replay's positions would have in slots, which is one of its ranges.
+// scanSnapshot visits those of the log's snapshot. It holds the rows in memory, and may run concurrently for different ranges.
+func (r *Replay) ScanRows(slots rowstream.SlotRange, scanSnapshot func(visit func(rowformat.Row) error) error, visit func(rowformat.Row) error) error {
+	state, rows := r.partitions[r.log.base.Slots.FindRun(slots.FirstSlot).Owner], rowMap{}
+	err := scanSnapshot(func(row rowformat.Row) error {
+		rows[string(row.StorageKey)] = slices.Clone(row.ConvertToUnixTime(-state.unixOffset).Value)
+		return nil
+	})
+	if err == nil {
+		err = r.applyBucket(r.buckets[slots.FirstSlot], rows)
+	}
+	if err != nil {
+		return err
+	}
+	if state.tokenBound != nil {
+		rows[rowformat.TokenBoundKey] = state.tokenBound
+	}
+	rowformat.ScanRows(command.ApplyTombstones(rows.sortRows(), state.legacyDelay, false), slots.FirstSlot, slots.LastSlot, func(row rowformat.Row) bool {
+		if err = row.Validate(); err == nil && !row.IsTransient() {
+			err = visit(row.DelayLegacyDeadline(state.legacyDelay.Milliseconds()).ConvertToUnixTime(state.unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (r *Replay) applyBucket(b *bucket, rows rowMap) (err error) {
+	var compressed, encoded []byte
+	for _, spilled := range b.extents {
+		compressed = slices.Grow(compressed[:0], spilled.length)[:spilled.length]
+		if _, err = r.spillFile.ReadAt(compressed, spilled.offset); err != nil {
+			return err
+		}
+		if encoded, err = r.log.decompressor.DecodeAll(compressed, encoded[:0]); err != nil {
+			return err
+		}
+		if err = rows.applyChanges(encoded, spilled.changeCount); err != nil {
+			return err
+		}
+	}
+	return rows.applyChanges(b.buffer, b.changeCount)
+}

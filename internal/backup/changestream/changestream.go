@@ -1,0 +1,115 @@
+// Package changestream is the format in which the changes of a partition are sent to a backup that follows them, and stored in it.
+//
+// A stream is a sequence of batches. Each is its length in four bytes, its encoding, and a CRC-32C of that.
+package changestream
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/changehistory"
+)
+
+const (
+	version     = 1
+	lengthBytes = 4
+	// MaxBatchBytes exceeds the encoding of a replica's whole history.
+	MaxBatchBytes = 512 << 20
+)
+
+// Requirement is the position of a piece of a proposal's transaction. Any state with the proposal must include it.
+type Requirement struct {
+	Partition slotmap.PartitionID
+	Position  order.Position
+}
+
+// Proposal is the effect of one proposal.
+type Proposal struct {
+	Position order.Position
+	// Time is the Unix time of Position.
+	Time         order.Timestamp
+	Requirements []Requirement
+	Changes      []changehistory.RowChange
+}
+
+// Batch has every proposal of one partition in a Range that has changed a row, in position order.
+type Batch struct {
+	Partition slotmap.PartitionID
+	changehistory.Range
+	// UnixOffset and LegacyDelay are those of order.Interval. They have not been applied to the rows.
+	UnixOffset, LegacyDelay time.Duration
+	Proposals               []Proposal
+}
+
+func (b *Batch) serializeFields(c *codec.Coder) {
+	serializePosition := func(position *order.Position, base order.Timestamp) {
+		codec.Unsigned(c, &position.Epoch)
+		codec.Signed(c, &position.Timestamp, base)
+	}
+	codec.Version(c, "change batch", version)
+	codec.Unsigned(c, &b.Partition)
+	serializePosition(&b.After, 0)
+	serializePosition(&b.Through, 0)
+	codec.Signed(c, &b.AfterTime, 0)
+	codec.Signed(c, &b.ThroughTime, 0)
+	codec.Signed(c, &b.UnixOffset, 0)
+	codec.Signed(c, &b.LegacyDelay, 0)
+	previous := &Proposal{}
+	codec.Slice(c, &b.Proposals, func(c *codec.Coder, p *Proposal) {
+		serializePosition(&p.Position, previous.Position.Timestamp)
+		codec.Signed(c, &p.Time, previous.Time+p.Position.Timestamp-previous.Position.Timestamp)
+		codec.Slice(c, &p.Requirements, func(c *codec.Coder, required *Requirement) {
+			codec.Unsigned(c, &required.Partition)
+			serializePosition(&required.Position, p.Position.Timestamp)
+		})
+		codec.Slice(c, &p.Changes, changehistory.SerializeRowChange)
+		previous = p
+	})
+}
+
+// DecodeBatch returns a batch whose rows refer to encoded.
+func DecodeBatch(encoded []byte) (*Batch, error) {
+	if len(encoded) > 0 && encoded[0] != version {
+		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads version %d", diskfile.ErrVersion, encoded[0], version)
+	}
+	b, decoder := new(Batch), codec.NewDecoder(encoded)
+	b.serializeFields(decoder)
+	return b, decoder.Finish()
+}
+
+// WriteBatch appends b to a stream.
+func WriteBatch(output io.Writer, b *Batch) error {
+	encoder := codec.NewEncoder(make([]byte, lengthBytes))
+	b.serializeFields(encoder)
+	frame := encoder.GetBytes()
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	_, err := output.Write(binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame[lengthBytes:], diskfile.ChecksumTable)))
+	return err
+}
+
+// ReadEncodedBatch returns the next batch of a stream, for DecodeBatch.
+func ReadEncodedBatch(input io.Reader) ([]byte, error) {
+	var length uint32
+	if err := binary.Read(input, binary.BigEndian, &length); err != nil {
+		return nil, err
+	}
+	if length > MaxBatchBytes {
+		return nil, fmt.Errorf("a batch of changes has %d bytes; the limit is %d", length, MaxBatchBytes)
+	}
+	frame := make([]byte, length+crc32.Size)
+	if _, err := io.ReadFull(input, frame); err != nil {
+		return nil, err
+	}
+	if binary.BigEndian.Uint32(frame[length:]) != crc32.Checksum(frame[:length], diskfile.ChecksumTable) {
+		return nil, errors.New("a batch of changes has an invalid checksum")
+	}
+	return frame[:length], nil
+}

@@ -1,0 +1,206 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/changelog"
+	"github.com/vurelia/onetrip/internal/backup/changestream"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+)
+
+const (
+	// changeLeaseInterval is short, because a restarted replica retains changes only from the next renewal.
+	changeLeaseInterval    = time.Second
+	followSyncInterval     = 250 * time.Millisecond
+	followProgressInterval = 2 * time.Second
+	// streamIdleTimeout ends a stream of changes, which has five batches a second, so that it continues at another node.
+	streamIdleTimeout = 2 * time.Second
+	// lostChangesTimeout is how long the minority that may still retain a partition's changes is waited for.
+	lostChangesTimeout = 10 * time.Second
+	// followDrainTimeout bounds the wait for the changes that precede a stop.
+	followDrainTimeout = 5 * time.Second
+)
+
+// FollowBackup is CreateBackup, and then appends the cluster's changes to the backup until ctx ends, which is no error. It calls
+// onFollowing once the backup covers a time. If it cannot continue without a gap, the error names the coverage, which stays restorable.
+func FollowBackup(ctx context.Context, options Options, directory string, onFollowing func(*Manifest)) (manifest *Manifest, _ error) {
+	if err := checkOutputDirectory(directory); err != nil {
+		return nil, err
+	}
+	c, err := connectCluster(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	lease := admin.CutLease{ID: admin.CutID(rand.Uint64()), IsForChanges: true}
+	if err := c.updateLease(ctx, lease); err != nil {
+		return nil, err
+	}
+	defer c.startLeaseRenewal(ctx, lease, changeLeaseInterval)()
+	var followErr error
+	err = c.downloadCut(ctx, func(d download) error {
+		f, err := startFollower(ctx, d, directory)
+		if err != nil {
+			return err
+		}
+		defer f.closeLog()
+		if manifest, err = writeBackup(ctx, d, directory, d.cut.KeyCount, false); err != nil {
+			_ = os.Remove(filepath.Join(directory, changelog.FileName)) // A restore refuses it without the manifest.
+			return err
+		}
+		if err := f.runUntilStopped(ctx, manifest, onFollowing); err != nil {
+			followErr = fmt.Errorf("the backup in %s covers %v, and cannot be continued; start a new one: %w", directory, manifest.Coverage, err)
+		}
+		return nil
+	})
+	return manifest, cmp.Or(err, followErr)
+}
+
+// follower appends the changes of every partition to a log.
+type follower struct {
+	cluster *cluster
+	log     *changelog.Writer
+	// ctx ends with the first error of a stream.
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	streams sync.WaitGroup
+}
+
+// startFollower precedes the download of the snapshot, which can take longer than the replicas retain changes.
+func startFollower(ctx context.Context, d download, directory string) (_ *follower, err error) {
+	if err := diskfile.CreateDirectory(cmp.Or(d.cluster.directories, vfs.Default), filepath.Clean(directory)); err != nil {
+		return nil, err
+	}
+	f := &follower{cluster: d.cluster}
+	if f.log, err = changelog.CreateWriter(directory, d.cut.Cut); err != nil {
+		return nil, err
+	}
+	f.ctx, f.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	for _, id := range changelog.ListPartitions(d.cut.Cut) {
+		f.streams.Go(func() {
+			f.cancel(f.followPartition(admin.ChangeRead{Partition: id, After: d.cut.Positions[id], Slots: d.cut.Slots}))
+		})
+	}
+	return f, nil
+}
+
+func (f *follower) closeLog() {
+	f.cancel(nil)
+	f.streams.Wait()
+	_ = f.log.Close() // The reported coverage has been synced.
+}
+
+// runUntilStopped syncs the log and updates manifest.Coverage, until that includes the end of ctx or a stream fails.
+func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFollowing func(*Manifest)) error {
+	var progressTime time.Time
+	syncLog := func() error {
+		streamErr := context.Cause(f.ctx)
+		coverage, byteCount, err := f.log.Sync()
+		if err != nil || coverage.IsEmpty() {
+			return cmp.Or(err, streamErr)
+		}
+		isFirst := manifest.Coverage.IsEmpty()
+		if manifest.Coverage = coverage; isFirst {
+			onFollowing(manifest)
+		}
+		if time.Since(progressTime) >= followProgressInterval {
+			progressTime = time.Now()
+			fmt.Fprintf(f.cluster.Progress, "changes saved through %s, %.1f s behind, %.1f MiB\n", changelog.FormatTime(coverage.End), max(time.Since(coverage.End), 0).Seconds(), float64(byteCount)/(1<<20))
+		}
+		return streamErr
+	}
+	for ctx.Err() == nil {
+		if err := syncLog(); err != nil {
+			return err
+		}
+		_ = timer.SleepFor(ctx, followSyncInterval)
+	}
+	drainContext, cancel := context.WithTimeout(f.ctx, followDrainTimeout)
+	defer cancel()
+	err := f.cluster.readClock(drainContext)
+	if stopTime := f.cluster.getLatestTime(); err == nil {
+		err = timer.PollUntil(drainContext, followSyncInterval/5, func() (bool, error) {
+			err := syncLog()
+			return manifest.Coverage.End.After(stopTime), err
+		})
+	}
+	if err != nil {
+		fmt.Fprintf(f.cluster.Progress, "the last changes before the stop were not received: %v\n", err)
+	}
+	f.cancel(nil)
+	f.streams.Wait()
+	if err := syncLog(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// followPartition returns only if the partition's changes cannot be continued. It waits for an unavailable cluster without a timeout.
+func (f *follower) followPartition(read admin.ChangeRead) error {
+	c := f.cluster
+	var lostTime time.Time
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		client, failoverCount := c.getCurrentClient()
+		initialPosition := read.After
+		err := runAttempt(f.ctx, client, func(ctx context.Context, client admin.Client, activity io.Writer) error {
+			return f.receiveChanges(ctx, client, activity, &read)
+		})
+		if _, isLocal := errors.AsType[localError](err); isLocal || isRefusal(err) || f.ctx.Err() != nil {
+			return err
+		}
+		if read.After != initialPosition || isFirstAttempt {
+			lostTime = time.Time{}
+			fmt.Fprintf(c.Progress, "the changes of partition %d from %s have stopped, so they continue at another node: %v\n", read.Partition, client.Address, err)
+		}
+		if errors.Is(err, admin.ErrCutLost) {
+			if lostTime = cmp.Or(lostTime, time.Now()); time.Since(lostTime) > lostChangesTimeout {
+				return fmt.Errorf("no reachable replica retains the next changes of partition %d: the backup has fallen too far behind, all replicas have restarted, or the partition was removed", read.Partition)
+			}
+		}
+		c.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+		_ = timer.SleepFor(f.ctx, retryDelay) // The next attempt reports the end of f.ctx.
+	}
+}
+
+// receiveChanges appends the batches of one stream, and advances read.After. It returns the error that ends the stream.
+func (f *follower) receiveChanges(ctx context.Context, client admin.Client, activity io.Writer, read *admin.ChangeRead) error {
+	ctx, cancelRequest := context.WithCancelCause(ctx)
+	defer cancelRequest(nil)
+	stream, err := client.ReadChanges(ctx, *read)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = stream.Close() }()
+	idleContext, streamActivity, cancelIdle := admin.WithIdleTimeout(ctx, streamIdleTimeout, fmt.Errorf("no changes for %v", streamIdleTimeout))
+	defer cancelIdle()
+	context.AfterFunc(idleContext, func() { cancelRequest(context.Cause(idleContext)) })
+	for input := io.TeeReader(stream, io.MultiWriter(activity, streamActivity)); ; {
+		encoded, err := changestream.ReadEncodedBatch(input)
+		if err != nil {
+			return err
+		}
+		batch, err := changestream.DecodeBatch(encoded)
+		if err == nil && batch.UnixOffset != f.cluster.target.UnixOffset {
+			err = errors.New("a step of the wall clocks has changed the Unix time of every deadline")
+		}
+		if err == nil {
+			err = f.log.AppendBatch(batch, encoded)
+		}
+		if err != nil {
+			return localError{err}
+		}
+		read.After = batch.Through
+	}
+}
