@@ -3,17 +3,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"os"
 	"regexp"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 )
 
 func main() {
@@ -38,36 +33,9 @@ func newRootCommand() *cobra.Command {
 			if len(selected) == 0 {
 				return fmt.Errorf("--run %q matches no mutation", pattern)
 			}
-			return checkMutations(command.Context(), command.OutOrStdout(), selected)
+			return checkMutations(command.Context(), command.OutOrStdout(), ".", selected)
 		},
 	}
 	command.Flags().StringVar(&pattern, "run", "", "check only the mutations whose names match this regular expression")
 	return command
-}
-
-// checkMutations prints one verdict for each mutation, and returns an error unless all are caught.
-func checkMutations(ctx context.Context, output io.Writer, selected []mutation) error {
-	var group errgroup.Group
-	var mutex sync.Mutex
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	failureCount := 0
-	for _, m := range selected {
-		group.Go(func() error {
-			failure, err := m.runNamedTest(ctx, ".")
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				failureCount++
-				fmt.Fprintf(output, "FAILED  %s: %v\n", m.name, err)
-			} else {
-				fmt.Fprintf(output, "caught  %s\n        %s: %.160s\n", m.name, m.test, failure)
-			}
-			return err
-		})
-	}
-	if group.Wait() != nil {
-		return fmt.Errorf("%d of %d mutations are not caught", failureCount, len(selected))
-	}
-	fmt.Fprintf(output, "all %d mutations are caught\n", len(selected))
-	return nil
 }

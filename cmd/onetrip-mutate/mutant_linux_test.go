@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,11 +11,11 @@ import (
 func TestOnlyNodeSimulationGetsTheDeterministicRuntime(t *testing.T) {
 	t.Chdir(repositoryRoot)
 	for test, expected := range map[string]bool{"testing/nodesim.TestAny": true, "testing/sim.TestAny": false} {
-		path := filepath.Join(t.TempDir(), "overlay.json")
-		testutil.RequireNoError(t, mutation{test: test}.writeOverlay(path, map[string]string{"source.go": "mutant.go"}))
-		content, err := os.ReadFile(path)
+		build := &testBuild{outputDirectory: t.TempDir(), isSimulated: mutation{test: test}.isSimulated()}
+		testutil.RequireNoError(t, build.writeOverlay(map[string]string{"source.go": "package mutant"}))
+		content, err := os.ReadFile(build.getOverlayPath())
 		testutil.RequireNoError(t, err)
-		if text := string(content); strings.Contains(text, "runtime/proc.go") != expected || !strings.Contains(text, `"source.go":"mutant.go"`) {
+		if text := string(content); strings.Contains(text, "runtime/proc.go") != expected || !strings.Contains(text, `"source.go":"`+build.outputDirectory) {
 			t.Errorf("the overlay of %s is %s; expected the mutant, and the runtime's files: %t", test, text, expected)
 		}
 	}

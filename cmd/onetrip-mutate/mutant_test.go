@@ -1,10 +1,14 @@
 package main
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -13,7 +17,7 @@ const repositoryRoot = "../.."
 
 func TestEveryMutationAppliesAndNamesExistingTest(t *testing.T) {
 	for _, m := range mutations {
-		if _, err := m.applyToSource(repositoryRoot); err != nil {
+		if _, _, err := m.readSource(repositoryRoot); err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}
 		packageName, testName, _ := strings.Cut(m.test, ".")
@@ -37,17 +41,26 @@ func TestEveryMutationAppliesAndNamesExistingTest(t *testing.T) {
 
 func TestCheckAcceptsOnlyFailureOfNamedTest(t *testing.T) {
 	testutil.SkipIfShort(t)
-	const original, test = "return siteCount/2 + 1", "consensus/scheme.TestValidate"
-	for _, row := range []struct{ original, replacement, test, expectedError string }{
-		{original, "return siteCount / 2", test, ""},
-		{original, "return 1 + siteCount/2", test, errSurvived.Error()},
-		{original, "return undefined", test, "build failed"},
-		{original, "return siteCount / 2", "consensus/scheme.TestAbsent", "has no result"},
-		{"absent text", "", test, "has 0 occurrences"},
-	} {
-		_, err := mutation{"test", "consensus/knowledge/site.go", row.original, row.replacement, row.test}.runNamedTest(t.Context(), repositoryRoot)
-		if (err == nil) != (row.expectedError == "") || err != nil && !strings.Contains(err.Error(), row.expectedError) {
-			t.Errorf("%+v: the error is %v", row, err)
-		}
+	const file, original, test = "consensus/knowledge/site.go", "return siteCount/2 + 1", "consensus/scheme.TestValidate"
+	const addedFunction = " }; func _() {" // It makes a mutant need its own build.
+	expectedVerdicts := map[mutation]string{
+		{"branch", file, original, "return siteCount / 2", test}:                               "caught  branch",
+		{"equivalent branch", file, original, "return 1 + siteCount/2", test}:                  "FAILED  equivalent branch: " + errSurvived.Error(),
+		{"build", file, original, "return siteCount / 2" + addedFunction, test}:                "caught  build",
+		{"equivalent build", file, original, original + addedFunction, test}:                   "FAILED  equivalent build: " + errSurvived.Error(),
+		{"invalid build", file, original, "return undefined" + addedFunction, test}:            "FAILED  invalid build: build failed",
+		{"absent test", file, original, "return siteCount / 2", "consensus/scheme.TestAbsent"}: "FAILED  absent test: consensus/scheme.TestAbsent has no result",
+		{"absent text", file, "absent text", "", test}:                                         "FAILED  absent text: " + file + " has 0 occurrences",
 	}
+	var output strings.Builder
+	testutil.RequireError(t, checkMutations(t.Context(), &output, repositoryRoot, slices.Collect(maps.Keys(expectedVerdicts))), "5 of 7 mutations are not caught")
+	requireVerdicts(t, output.String(), slices.Collect(maps.Values(expectedVerdicts)))
+	err := checkMutations(t.Context(), &output, repositoryRoot, []mutation{{"invalid branch", file, original, "return undefined", test}})
+	testutil.RequireError(t, err, "build failed")
+	testutil.RequireError(t, err, `mutation "invalid branch"`)
+}
+
+func TestMutantIsNotCaughtByTestThatAlwaysFails(t *testing.T) {
+	run := startRun(new(errgroup.Group), func() (string, error) { return "message", nil })
+	testutil.RequireError(t, waitForVerdict("TestAny", run, run), "fails without the mutation")
 }
