@@ -14,7 +14,7 @@ DEMO_DURATION ?= 15s
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 32 ? 8 : cores / 4)))
 TEST_PACKAGES = $$(go list ./... | grep -v '/nodesim$$')
 
-.PHONY: build packages profile test test-all simulation mutations lint etcd-bench demo clean
+.PHONY: build packages profile test test-all simulation mutations lint linter etcd-bench demo clean
 
 # Builds bin/onetrip.
 build:
@@ -55,11 +55,14 @@ mutations:
 	go run ./cmd/onetrip-mutate
 
 # Runs go vet and golangci-lint, which it installs under bin/ on first use.
-lint: $(GOLANGCI_LINT)
+lint: linter
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 	go -C tools/etcd-bench vet ./...
 	cd tools/etcd-bench && "$(abspath $(GOLANGCI_LINT))" run ./...
+
+# Installs golangci-lint.
+linter: $(GOLANGCI_LINT)
 
 bin/tools/%/golangci-lint:
 	GOBIN="$(abspath $(@D))" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
