@@ -49,6 +49,8 @@ The process test ran unchanged, three to six copies at once on four cores, besid
 
 In one of those 141 runs, three transactions took 1.05 s and up to 25 rounds, while their partition forwarded to a leader and then changed its epoch twice. That was not investigated further.
 
+The node simulation failed 5 of 8 seeds before, though not the default one, and 0 of 60 afterwards. With twelve clients instead of six it found less: 2 of 12 before, and 0 of 30 afterwards.
+
 **Tests.** `nodesim.TestPipelinesAcrossSlotsFailNoCommandWhileSlotsMove` shares its transfers with the process test. Each cause has unit tests and a mutation:
 `router.TestReadOfSeveralPartitionsIsRepeatedIfASlotMovesWhileItsWatchesStart`, `router.TestOperationIsPipelinedUnlessItsFlowHasDrained`,
 `partition.TestSuccessorsOfARefusedPieceAreReturnedUntilTheirFlowHasDrained`, which replaces the test of the resend count, and the two in `replica/piece_issue_test.go`.

@@ -5,7 +5,6 @@ package nodesim
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +22,7 @@ func TestPipelinesAcrossSlotsFailNoCommandWhileSlotsMove(t *testing.T) {
 		var isStopped atomic.Bool
 		defer running.Wait()
 		defer isStopped.Store(true)
-		for index, pipelineLength := range slices.Repeat([]int{60, 6}, 6) {
+		for index, pipelineLength := range []int{60, 60, 60, 6, 6, 6} {
 			running.Go(func() {
 				client := p.newSiteClient(index % len(p.Sites))
 				defer func() { _ = client.Close() }()
