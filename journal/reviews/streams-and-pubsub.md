@@ -2,9 +2,9 @@
 
 ## Finds
 
-**A notification can be missed silently just after `CONFIG SET`. This is not fixed.** A node filters events by the latest setting that it has received, and the setting conflicts with no write.
+**A notification could be missed silently just after `CONFIG SET`.** It has since been [fixed](../bugs/notification-missed-after-config-set.md). A node filtered events by the latest setting that it had received, and the setting conflicts with no write.
 With three sites of two nodes, I paused one node at the subscriber's site, enabled notifications at another site, and then wrote a key of each partition. The subscriber stayed connected and got one event of the two.
-It got both without the pause, and with the roles of the two nodes exchanged. `TestWriteAfterEnablingNotificationsIsNotSilentlyMissed` is expected to fail.
+It got both without the pause, and with the roles of the two nodes exchanged.
 
 | Possible fix | Drawback |
 | --- | --- |

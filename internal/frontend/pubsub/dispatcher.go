@@ -1,8 +1,6 @@
 package pubsub
 
 import (
-	"strings"
-
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
@@ -10,6 +8,8 @@ import (
 // dispatcher turns the events of one feed into pushes.
 type dispatcher struct {
 	session *session
+	// missedTopics match a dropped notification of the current event that their history selects.
+	missedTopics []*topic
 	// Reusable buffers.
 	channel, push []byte
 }
@@ -19,33 +19,50 @@ func (d *dispatcher) dispatchEvent(event *feed.Event) error {
 	if event.Class == feed.ClassSetting {
 		setting, err := feed.DecodeSetting(event.Payload)
 		if err == nil {
-			h.ApplySetting(setting)
+			d.session.applyCompleteSetting(setting)
 		}
 		return err
 	}
+	if d.deliverEvent(event); len(d.missedTopics) > 0 {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.disconnectTopicsLocked(d.missedTopics)
+		d.missedTopics = nil
+	}
+	return nil
+}
+
+func (d *dispatcher) deliverEvent(event *feed.Event) {
+	h := d.session.hub
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	hasFlag := func(flag feed.Class) bool { return strings.IndexByte(h.setting.Flags, byte(flag)) >= 0 }
 	switch {
 	case h.session != d.session: // The subscribers of a later session get the event from that.
 	case event.Class == feed.ClassMessage:
 		d.sendMessageLocked(KindChannel, event.Subject, event.Payload)
 	case event.Class == feed.ClassShardMessage:
 		d.sendMessageLocked(KindShardChannel, event.Subject, event.Payload)
-	case hasFlag(event.Class):
-		if hasFlag(keyspaceFlag) {
-			d.sendNotificationLocked(keyspacePrefix, event.Subject, event.Payload)
-		}
-		if hasFlag(keyEventFlag) {
-			d.sendNotificationLocked(keyEventPrefix, event.Payload, event.Subject)
-		}
+	default:
+		d.sendNotificationLocked(getNotificationBit(event.Class, keyspaceFlag), keyspacePrefix, event.Subject, event.Payload)
+		d.sendNotificationLocked(getNotificationBit(event.Class, keyEventFlag), keyEventPrefix, event.Payload, event.Subject)
 	}
-	return nil
 }
 
-func (d *dispatcher) sendNotificationLocked(channelPrefix string, channelSuffix, message []byte) {
+// sendNotificationLocked records a drop instead if the setting does not select notificationBit.
+func (d *dispatcher) sendNotificationLocked(notificationBit notificationSet, channelPrefix string, channelSuffix, message []byte) {
+	h := d.session.hub
 	d.channel = append(append(d.channel[:0], channelPrefix...), channelSuffix...)
-	d.sendMessageLocked(KindChannel, d.channel, message)
+	if h.selected&notificationBit != 0 {
+		d.sendMessageLocked(KindChannel, d.channel, message)
+		return
+	}
+	for _, t := range h.index.iterateMatches(KindChannel, d.channel) {
+		if t.history.selected&notificationBit != 0 {
+			d.missedTopics = append(d.missedTopics, t)
+		} else {
+			d.session.recordDrop(t, notificationBit)
+		}
+	}
 }
 
 func (d *dispatcher) sendMessageLocked(channelKind Kind, channel, message []byte) {

@@ -38,5 +38,28 @@ func ParseFlags(text string) (flags string, err error) {
 	return flags, nil
 }
 
+// notificationSet has a bit for each pair of a class of key events and a channel flag, which is keyspaceFlag or keyEventFlag.
+type notificationSet uint32
+
+func getNotificationBit(class feed.Class, channelFlag byte) notificationSet {
+	index := 2 * (strings.IndexByte(supportedFlags, byte(class)) + 1)
+	if channelFlag == keyEventFlag {
+		index++
+	}
+	return 1 << index
+}
+
+// selectNotifications takes a result of ParseFlags.
+func selectNotifications(flags string) (selected notificationSet) {
+	for _, channelFlag := range []byte{keyspaceFlag, keyEventFlag} {
+		if strings.IndexByte(flags, channelFlag) >= 0 {
+			for _, class := range []byte(flags) {
+				selected |= getNotificationBit(feed.Class(class), channelFlag)
+			}
+		}
+	}
+	return selected
+}
+
 // FormatFlags returns a result of ParseFlags as CONFIG GET shows it.
 func FormatFlags(flags string) string { return strings.Replace(flags, aliasedFlags, "A", 1) }

@@ -59,6 +59,9 @@ func (f *follower) followFeed() error {
 		case feed.FrameNotServing:
 			f.isSourceLeaving = true
 		case feed.FrameCheckpoint:
+			if f.successor == nil {
+				s.setDeliveredPosition(f.partition, frame.Position)
+			}
 			if f.advanceSuccessor(ctx, frame.Position); f.successor != nil {
 				err = context.Cause(f.successor.ctx) // Only it has the executions above its startPosition.
 			}

@@ -17,7 +17,10 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
-var errHubClosed = errors.New("the node is stopping")
+var (
+	errHubClosed      = errors.New("the node is stopping")
+	errSettingChanged = errors.New("notify-keyspace-events has changed")
+)
 
 // Sources is the cluster as a Hub uses it.
 type Sources interface {
@@ -41,9 +44,11 @@ type Hub struct {
 	goroutines     sync.WaitGroup
 
 	// mutex precedes session.mutex. A delivery holds it for reading.
-	mutex   sync.RWMutex
-	index   topicIndex
-	setting feed.Setting
+	mutex sync.RWMutex
+	index topicIndex
+	// selected has the notifications of settingRevision, the latest known revision of notify-keyspace-events.
+	selected        notificationSet
+	settingRevision uint64
 	// session is nil while the node follows no feed. Each subscriber without hasGap has subscribed during it.
 	session            *session
 	waiters            []Client
@@ -106,19 +111,27 @@ func (h *Hub) endSessionLocked(ended *session, cause error) {
 	previousCount := h.gapCount
 	for _, topics := range h.index.topics {
 		for _, t := range topics {
-			for _, subscribed := range t.subscriptions {
-				if s := subscribed.subscriber; !s.hasGap {
-					s.hasGap = true
-					s.client.NotifyGap()
-					h.gapCount++
-				}
-			}
+			h.disconnectSubscribersLocked(t)
 		}
 	}
+	h.logGapsLocked(previousCount, cause)
+	h.wakeWaitersLocked()
+}
+
+func (h *Hub) disconnectSubscribersLocked(t *topic) {
+	for _, subscribed := range t.subscriptions {
+		if s := subscribed.subscriber; !s.hasGap {
+			s.hasGap = true
+			s.client.NotifyGap()
+			h.gapCount++
+		}
+	}
+}
+
+func (h *Hub) logGapsLocked(previousCount uint64, cause error) {
 	if h.gapCount > previousCount && !h.isClosed {
 		h.logger.Warn("disconnected the subscribers, which may miss events", "subscriber_count", h.gapCount-previousCount, "cause", cause)
 	}
-	h.wakeWaitersLocked()
 }
 
 func (h *Hub) wakeWaiters() {
@@ -142,15 +155,6 @@ func (h *Hub) releaseUnusedInterests(s *session) {
 		h.endSessionLocked(s, nil)
 	}
 	h.wakeWaitersLocked() // This drops those that have timed out.
-}
-
-// ApplySetting adopts setting, unless the Hub has a later one.
-func (h *Hub) ApplySetting(setting feed.Setting) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if setting.Revision > h.setting.Revision {
-		h.setting = setting
-	}
 }
 
 // CountReceivers returns the number of this node's subscriptions that a message on channel matches.

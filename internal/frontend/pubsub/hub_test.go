@@ -41,6 +41,11 @@ type fakeCluster struct {
 	mutex    sync.Mutex
 	replicas map[replicaID]*fakeReplica
 	received []string
+	// ReadSetting returns the values that setting and readError had at its start, after readDelay.
+	setting   feed.Setting
+	readError error
+	readDelay time.Duration
+	readCount int
 }
 
 func buildSlots(owner slotmap.PartitionID, version slotmap.Version) slotmap.Table {
@@ -50,7 +55,7 @@ func buildSlots(owner slotmap.PartitionID, version slotmap.Version) slotmap.Tabl
 // runWithSubscriber runs body once a subscriber of the channel "a" follows replicas. Partition 0 has all slots.
 func runWithSubscriber(t *testing.T, replicas []replicaID, body func(*fakeCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &fakeCluster{t: t, replicas: map[replicaID]*fakeReplica{}}
+		c := &fakeCluster{t: t, replicas: map[replicaID]*fakeReplica{}, setting: feed.Setting{Revision: 1, Flags: "gK"}}
 		hub := New(c, slog.New(slog.DiscardHandler))
 		defer hub.Close()
 		c.subscriber = hub.NewSubscriber(c)
@@ -133,8 +138,12 @@ func (*fakeCluster) ListReplicaNodes(slotmap.PartitionID) []config.NodeID {
 	return []config.NodeID{0, 1}
 }
 
-func (*fakeCluster) ReadSetting(context.Context) (feed.Setting, error) {
-	return feed.Setting{Revision: 1, Flags: "gK"}, nil
+func (c *fakeCluster) ReadSetting(context.Context) (feed.Setting, error) {
+	c.mutex.Lock()
+	defer time.Sleep(c.readDelay)
+	defer c.mutex.Unlock()
+	c.readCount++
+	return c.setting, c.readError
 }
 
 func (c *fakeCluster) ReadSlots(context.Context) (merged slotmap.Table, _ error) {

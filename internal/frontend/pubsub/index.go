@@ -23,6 +23,7 @@ var commandPrefixes = [KindCount]string{"", "p", "s"}
 type topic struct {
 	name          []byte
 	subscriptions []*subscription
+	history       settingHistory
 	// table and literal are the entry of a pattern in the patternIndex.
 	table        *literalTable
 	literal      string

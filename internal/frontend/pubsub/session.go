@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
@@ -23,6 +24,10 @@ type session struct {
 	hub    *Hub
 	ctx    context.Context
 	cancel context.CancelFunc
+	// dropReleaseRequests wakes maintainDropLog.
+	dropReleaseRequests chan struct{}
+	// dropReleaseMutex is held throughout releaseDrops.
+	dropReleaseMutex timer.Mutex
 
 	mutex  sync.Mutex
 	owners slotOwners
@@ -36,15 +41,21 @@ type session struct {
 	appliedRevisions map[slotmap.PartitionID]uint64
 	// hasSetting implies that owners is complete.
 	hasSetting bool
+	drops      dropLog
+	// deliveredPositions has the position through which the events of each partition are dispatched.
+	deliveredPositions map[slotmap.PartitionID]order.Position
 }
 
 func startSession(h *Hub) *session {
 	s := &session{
 		hub: h, interests: map[feed.Interest]interestState{}, filterChanged: make(chan struct{}), appliedRevisions: map[slotmap.PartitionID]uint64{},
 		owners: slotOwners{tables: map[slotmap.PartitionID]slotmap.Table{}}, ownersChanged: make(chan struct{}),
+		drops: dropLog{beforeRead: map[*topic]notificationSet{}, afterRead: map[*topic]notificationSet{}}, dropReleaseRequests: make(chan struct{}, 1),
+		deliveredPositions: map[slotmap.PartitionID]order.Position{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	h.goroutines.Go(s.maintainFollowers)
+	h.goroutines.Go(s.maintainDropLog)
 	return s
 }
 
@@ -81,22 +92,17 @@ func (s *session) removeFollower(id slotmap.PartitionID, cause error) {
 	defer s.mutex.Unlock()
 	defer s.hub.wakeWaitersLocked()
 	delete(s.appliedRevisions, id)
+	delete(s.deliveredPositions, id)
 	delete(s.owners.tables, id)
 	if s.owners.ownsSlots(id) {
 		s.hub.endSessionLocked(s, fmt.Errorf("the feed of partition %d has ended: %w", id, cause))
 	}
 }
 
-// loadSetting runs once every feed is followed, so that no later change is missed.
-func (s *session) loadSetting() {
-	_ = timer.PollUntil(s.ctx, retryInterval, func() (bool, error) { // It fails only at the end of the session.
-		setting, err := s.hub.sources.ReadSetting(s.ctx)
-		if err == nil {
-			s.hub.ApplySetting(setting)
-			s.updateState(func() { s.hasSetting = true })
-		}
-		return err == nil, nil
-	})
+func (s *session) setDeliveredPosition(id slotmap.PartitionID, position order.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.deliveredPositions[id] = position
 }
 
 // updateState calls updateLocked, and wakes the waiting subscribers.

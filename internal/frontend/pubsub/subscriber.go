@@ -60,6 +60,9 @@ func (s *Subscriber) Subscribe(kind Kind, names [][]byte) bool {
 		if key := string(name); s.subscriptions[kind][key] == nil {
 			s.subscriptions[kind][key] = &subscription{subscriber: s}
 			h.index.addSubscription(kind, key, s.subscriptions[kind][key])
+			if t := h.index.topics[kind][key]; len(t.subscriptions) == 1 {
+				h.startHistoryLocked(t)
+			}
 			s.countSubscriptionLocked(kind, name, 1)
 		}
 		s.sendAcknowledgementLocked(kind, "subscribe", resp.AppendBulk(nil, name))

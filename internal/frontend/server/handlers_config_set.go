@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/slowlog"
 	"github.com/vurelia/onetrip/internal/platform/integer"
@@ -38,8 +37,7 @@ var settableParameters = []settableParameter{
 func (c *connection) parseNotificationFlags(value []byte) (func() error, error) {
 	flags, err := pubsub.ParseFlags(string(value))
 	return func() error {
-		_, err := c.runNotificationOperation(command.CompileNotificationWrite(flags))
-		return err
+		return c.storeNotificationFlags(flags)
 	}, err
 }
 

@@ -123,7 +123,7 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 		}
 	}
 	if name, isMatch := matchParameter(arguments[2:], notificationParameter); isMatch {
-		value, err := c.runNotificationOperation(command.CompileNotificationRead(command.KindStaleRead))
+		value, err := c.runNotificationOperation(command.CompileNotificationRead(command.KindStaleRead), c.server.options.PubSub.ApplySetting)
 		if err != nil {
 			return nil, err
 		}

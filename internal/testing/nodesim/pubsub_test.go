@@ -176,3 +176,65 @@ func TestSubscribersMissNoEventSilently(t *testing.T) {
 		}), p.ListMachines(1, 2))
 	})
 }
+
+// subscribeToSetEvents returns a function that reads the subscription for 10 s, and closes it.
+func (p procedure) subscribeToSetEvents(m *Machine) (countMessages func() (receivedCount int, isDisconnected bool)) {
+	connection, err := p.clients.DialContext(p.t.Context(), "tcp", m.ClientAddress)
+	testutil.RequireNoError(p.t, err)
+	_, _ = connection.Write(resp.AppendRequest(nil, "SUBSCRIBE", "__keyevent@0__:set"))
+	input := resp.NewReplyReader(connection)
+	_, err = input.ReadValue()
+	testutil.RequireNoError(p.t, err)
+	return func() (receivedCount int, isDisconnected bool) {
+		defer func() { _ = connection.Close() }()
+		timeout := time.AfterFunc(10*time.Second, func() { _ = connection.Close() })
+		for _, err := input.ReadValue(); err == nil; _, err = input.ReadValue() {
+			receivedCount++
+		}
+		return receivedCount, timeout.Stop()
+	}
+}
+
+func TestOwnChangeOfSettingSeparatesAdjacentWrites(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		m := p.Sites[0][1]
+		countMessages := p.subscribeToSetEvents(m)
+		for _, flags := range []string{"", "E$", "Eg", "E$", ""} {
+			startTime := time.Now()
+			p.waitForReply(m, "OK", "CONFIG", "SET", "notify-keyspace-events", flags)
+			t.Log("CONFIG SET took", time.Since(startTime))
+			p.waitForReply(p.Sites[2][0], "OK", "MSET", "a", "1", "b", "1")
+		}
+		if receivedCount, isDisconnected := countMessages(); receivedCount != 4 || isDisconnected {
+			t.Errorf("receivedCount is %d and isDisconnected is %v, expected 4 and false", receivedCount, isDisconnected)
+		}
+	})
+}
+
+// The node with the site's replica of the setting is paused, while the subscriber's node executes the later writes.
+func TestLaggingReplicaOfSettingHidesNoNotification(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		lagging, writer := p.Sites[0][0], p.Sites[2][0]
+		for _, isPaused := range []bool{false, true} {
+			p.waitForReply(writer, "OK", "CONFIG", "SET", "notify-keyspace-events", "")
+			time.Sleep(time.Second)
+			countMessages := p.subscribeToSetEvents(p.Sites[0][1])
+			keys := []string{"a", "b"} // Each partition has one.
+			writeKeys := func() {
+				for _, key := range keys {
+					p.waitForReply(writer, "OK", "SET", key, "1")
+				}
+				time.Sleep(time.Second)
+			}
+			writeKeys()
+			lagging.SetPaused(isPaused)
+			p.waitForReply(writer, "OK", "CONFIG", "SET", "notify-keyspace-events", "E$")
+			writeKeys()
+			lagging.SetPaused(false)
+			receivedCount, isDisconnected := countMessages()
+			if isDisconnected && !isPaused || !isDisconnected && receivedCount != len(keys) {
+				t.Errorf("with isPaused %v, the subscriber received %d of %d notifications, and isDisconnected is %v", isPaused, receivedCount, len(keys), isDisconnected)
+			}
+		}
+	})
+}
