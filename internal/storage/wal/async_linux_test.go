@@ -76,6 +76,36 @@ func TestRefusedSubmissionIsWrittenSynchronously(t *testing.T) {
 	requireRecords(t, actual, expected)
 }
 
+// countingFile counts the synchronous writes of a segment.
+type countingFile struct {
+	segmentHandle
+	writeCount int
+}
+
+func (f *countingFile) WriteAt(data []byte, position int64) (int, error) {
+	f.writeCount++
+	return f.segmentHandle.WriteAt(data, position)
+}
+
+func TestOnlySegmentWithDirectIOIsWrittenAsynchronously(t *testing.T) {
+	l := openAsyncLog(t, t.TempDir(), buildOptions(nil))
+	defer func() { testutil.RequireNoError(t, l.Close()) }()
+	for expectedCount, hasDirectIO := range []bool{true, false} {
+		l.mutex.Lock()
+		active := l.segments[l.activeIndex]
+		flags, err := unix.FcntlInt(active.file.Fd(), unix.F_GETFL, 0)
+		if hasDirectIO && (err != nil || active.hasDirectIO != (flags&unix.O_DIRECT != 0)) {
+			t.Errorf("hasDirectIO is %v, but the file has the flags %#o, with error %v", active.hasDirectIO, flags, err)
+		}
+		file := &countingFile{segmentHandle: active.file}
+		active.file, active.hasDirectIO = file, hasDirectIO
+		l.mutex.Unlock()
+		if appendAndWait(l, 0, 1); file.writeCount != expectedCount {
+			t.Errorf("with hasDirectIO %v, writeCount is %d, expected %d", hasDirectIO, file.writeCount, expectedCount)
+		}
+	}
+}
+
 // checkSegmentDescriptors requires that the process has few open segment files in directory, each with O_DSYNC.
 func checkSegmentDescriptors(t *testing.T, directory string) {
 	t.Helper()

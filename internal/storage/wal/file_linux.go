@@ -23,5 +23,8 @@ func openSegmentFile(fileSystem vfs.FS, path string) (segmentHandle, error) {
 }
 
 // enableDirectIO makes writes to file bypass the page cache, which saves 7 to 27% of a
-// commit's CPU time (journal/design/log-layout.md). It is only a hint: durability comes from the sync.
-func enableDirectIO(file segmentHandle) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+// commit's CPU time (journal/design/log-layout.md). It reports whether the file system accepts that. Durability comes from the sync.
+func enableDirectIO(file segmentHandle) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}

@@ -128,8 +128,7 @@ func (l *Log) reopenFiles(recycled []*segment) error {
 		if err != nil {
 			return err
 		}
-		s.file = file
-		enableDirectIO(file)
+		s.file, s.hasDirectIO = file, enableDirectIO(file)
 	}
 	return nil
 }

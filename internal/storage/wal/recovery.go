@@ -83,7 +83,7 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 		}
 	}
 	for _, s := range l.segments[l.activeIndex:] {
-		enableDirectIO(s.file)
+		s.hasDirectIO = enableDirectIO(s.file)
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

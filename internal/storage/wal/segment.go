@@ -43,7 +43,8 @@ type segment struct {
 	segmentFile
 	number segmentNumber
 	// file is nil once the segment is full, so that a long log holds few descriptors.
-	file segmentHandle
+	file        segmentHandle
+	hasDirectIO bool
 
 	// The writer modifies these fields, under Log.mutex.
 	usedSize    int64
@@ -102,7 +103,7 @@ func (l *Log) createSegment(number segmentNumber, size int64) (*segment, error) 
 	if err != nil {
 		return nil, err
 	}
-	enableDirectIO(created.file)
+	created.hasDirectIO = enableDirectIO(created.file)
 	zeros := allocateBlocks(int(min(size, zeroingChunkSize)))
 	for position := int64(0); position < size && err == nil; position += int64(len(zeros)) {
 		err = created.writeAndSync(zeros, position)

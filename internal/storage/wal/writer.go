@@ -98,7 +98,8 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 
 // writeGroup appends group to active, and suspends the writer until it is durable.
 func (l *Log) writeGroup(active *segment, group []byte) error {
-	if l.asyncWriter != nil && l.asyncWriter.submitWrite(active, group) {
+	// Without direct I/O, io_submit itself waits for the disk, on the thread of all fibers.
+	if l.asyncWriter != nil && active.hasDirectIO && l.asyncWriter.submitWrite(active, group) {
 		return l.asyncWriter.waitForCompletion(active, group)
 	}
 	var err error
