@@ -1,0 +1,63 @@
+package fiber
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+const resizedChildVariable = "ONETRIP_TEST_RESIZED_CHILD"
+
+// printProcessorCounts prints GOMAXPROCS before and after it restricts the process to one CPU.
+func printProcessorCounts(t *testing.T) {
+	runtime.SetDefaultGOMAXPROCS() // Package testing has turned off the automatic updates.
+	getScheduler()
+	initialCount := runtime.GOMAXPROCS(0)
+	var allowed unix.CPUSet
+	testutil.RequireNoError(t, unix.SchedGetaffinity(0, &allowed))
+	for index := 0; allowed.Count() > 1; index++ {
+		allowed.Clear(index)
+	}
+	threads, err := os.ReadDir("/proc/self/task")
+	testutil.RequireNoError(t, err)
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		testutil.RequireNoError(t, unix.SchedSetaffinity(id, &allowed))
+	}
+	for range 15 { // The runtime reads its limits once a second, unless it is idle.
+		time.Sleep(100 * time.Millisecond)
+	}
+	fmt.Println(initialCount, runtime.GOMAXPROCS(0))
+}
+
+func TestProcessorCountFollowsResize(t *testing.T) {
+	if os.Getenv(resizedChildVariable) != "" {
+		printProcessorCounts(t)
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), resizedChildVariable+"=1", "GOMAXPROCS=")
+	output, err := child.Output()
+	testutil.RequireNoError(t, err)
+	var initialCount, finalCount int
+	_, err = fmt.Sscan(string(output), &initialCount, &finalCount)
+	testutil.RequireNoError(t, err)
+	if initialCount <= 2 {
+		t.Skip("the process had only one CPU before the restriction")
+	}
+	knownissue.ExpectFailure(t, func() error {
+		if finalCount >= initialCount {
+			return fmt.Errorf("GOMAXPROCS is %d after a restriction to one CPU, expected less than %d", finalCount, initialCount)
+		}
+		return nil
+	})
+}
