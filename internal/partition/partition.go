@@ -83,6 +83,8 @@ type Partition struct {
 	renamedCluster atomic.Pointer[config.Cluster]
 	// importedSlots holds the arguments of AdoptSlots that are not adopted yet. Only the loop uses it.
 	importedSlots slotmap.Table
+	initialLimits replica.Limits
+	heapShare     int
 
 	// Published by the loop.
 	isServing, hasSuspended atomic.Bool
@@ -130,9 +132,11 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 	p.inbox.wakeLoop = p.loop.Resume
 	p.backgroundReads.scanSemaphore = make(chan struct{}, 1)
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
-	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
+	p.heapShare = options.getHeapShare()
+	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), p.heapShare)
 	// A quiescent partition must stay fresh enough for STALEGET.
 	limits.QuiescentInterval = max(limits.IdleInterval, min(limits.QuiescentInterval, options.Cluster.StaleReadLimit/4))
+	p.initialLimits = limits
 	var stateMachine replica.StateMachine = timedMachine{options.Machine, &p.interval, &p.overlap.machineInterval, options.Monitor.BoundTime, options.Monitor.RequestSamples}
 	if options.WrapMachine != nil {
 		stateMachine = options.WrapMachine(stateMachine)
@@ -209,6 +213,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.publishStatus()
 			p.hasSuspended.Store(p.GetStatus().SuspendedCount > 0)
 			p.publishMetrics()
+			p.updateRetention()
 			p.rewriteLogIfNeeded()
 			p.fetchSnapshotIfNeeded(loopContext)
 		}

@@ -9,6 +9,9 @@ const (
 	// cacheBytesPerRetainedByte sizes the log that is kept for a disconnected site by the partition's share of
 	// the cache. A larger store takes longer to restart, and to copy.
 	cacheBytesPerRetainedByte = 8
+	// rowBytesPerRetainedByte raises that size once the cache has more rows. A snapshot then takes longer than executing
+	// that much log, and needs more disk space. See journal/design/restart-time.md.
+	rowBytesPerRetainedByte = 3
 	// heapBytesPerRetainedByte bounds the log that is kept for any site by the partition's share of the heap.
 	heapBytesPerRetainedByte = 3
 )
@@ -26,6 +29,18 @@ func fitRetention(bounds *replica.Limits, cacheBytes, heapBytes int) {
 	for bounds.GetConnectedRetentionBytes() > heapBytes/heapBytesPerRetainedByte {
 		bounds.RetainedBytes /= 2
 	}
+}
+
+// computeRetainedBytes returns the RetainedBytes for rowBytes of cached rows. bounds is a result of fitRetention.
+func computeRetainedBytes(bounds replica.Limits, rowBytes, heapBytes int) int {
+	raised := replica.Limits{RetainedBytes: rowBytes / rowBytesPerRetainedByte}
+	excessBytes := max(raised.GetConnectedRetentionBytes()-heapBytes/heapBytesPerRetainedByte, 0)
+	return max(bounds.RetainedBytes, raised.RetainedBytes-excessBytes)
+}
+
+// updateRetention follows the size of the store.
+func (p *Partition) updateRetention() {
+	p.replica.SetRetainedBytes(computeRetainedBytes(p.initialLimits, int(p.options.Machine.GetStoreStatistics().MemoryBytes), p.heapShare))
 }
 
 // rewriteLogIfNeeded keeps this partition from retaining the other partitions' released records.

@@ -20,3 +20,20 @@ func TestRetentionFitsSmallHeapAndIsWholeOnLargeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionGrowsWithRowsWithinHeapLimit(t *testing.T) {
+	const cacheBytes = 3 << 30
+	for _, c := range []struct{ rowBytes, heapBytes, expected int }{
+		{rowBytes: 0, heapBytes: 12 << 30, expected: 384 << 20},
+		{rowBytes: 1 << 30, heapBytes: 12 << 30, expected: 384 << 20},
+		{rowBytes: cacheBytes, heapBytes: 12 << 30, expected: 1 << 30},
+		{rowBytes: cacheBytes, heapBytes: 3 << 30, expected: 832 << 20},
+		{rowBytes: cacheBytes, heapBytes: 150 << 20, expected: 6 << 20},
+	} {
+		bounds := replica.NewLimits(config.DefaultStatusInterval)
+		fitRetention(&bounds, cacheBytes, c.heapBytes)
+		if actual := computeRetainedBytes(bounds, c.rowBytes, c.heapBytes); actual != c.expected {
+			t.Errorf("%+v retains %d bytes", c, actual)
+		}
+	}
+}

@@ -22,6 +22,9 @@ func (l Limits) GetConnectedRetentionBytes() int {
 	return min(connectedRetentionFactor*l.RetainedBytes, l.RetainedBytes+maxConnectedExtraBytes)
 }
 
+// SetRetainedBytes replaces Limits.RetainedBytes. Any value is safe.
+func (r *Replica) SetRetainedBytes(byteCount int) { r.limits.RetainedBytes = byteCount }
+
 // getNeededPosition returns the position above which the sender needs the log.
 func (h *header) getNeededPosition() order.Position {
 	if h.isBelowTruncationPosition && h.durable.IsBefore(h.snapshot) {
