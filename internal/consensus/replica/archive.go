@@ -149,6 +149,15 @@ func (s *stream) copyArchivedProposal(number sequence) *proposal {
 	return p
 }
 
+// getTimestamp returns that of a held proposal above base, without decoding it.
+func (s *stream) getTimestamp(number sequence) order.Timestamp {
+	if number > s.getLastArchived() {
+		return s.getProposal(number).timestamp
+	}
+	_, h := s.findArchived(number)
+	return h.timestamp
+}
+
 // getVoteExceptions returns those of a held proposal above base, for modification.
 func (s *stream) getVoteExceptions(number sequence) *voteExceptions {
 	if number > s.getLastArchived() {

@@ -119,6 +119,7 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 		return true
 	}
 	collector := collector{data: &message.data, budget: initialBudget, author: r.site, receiver: p, now: r.now.Monotonic}
+	collector.isForNonVoter = !r.epochs.getLatest().configuration.Scheme.Live.Has(site)
 	collector.needsBase = p.sentEpoch+1 < r.epochs.retained[0].number
 	for _, e := range r.epochs.retained {
 		if e.number > p.sentEpoch {
@@ -172,16 +173,40 @@ type collector struct {
 	relayedCount uint64
 	isTruncated  bool
 	needsBase    bool // a cursor was below what is retained
+	// isForNonVoter orders a backlog by timestamp.
+	isForNonVoter bool
 }
 
 func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) {
 	if !c.isSealed { // A seal replaces the vote logs.
 		k.collectEntries(e, c, sources)
 	}
-	k.collectProposals(e, c, sources)
+	for k.budget > 0 && k.isForNonVoter {
+		oldest := e.findOldestUnsentArchived(c, sources)
+		if oldest == order.MaxTimestamp {
+			break
+		}
+		k.collectProposals(e, c, sources, oldest.Add(backlogRunDuration))
+	}
+	k.collectProposals(e, c, sources, order.MaxTimestamp)
 }
 
-func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.SiteSet) {
+// backlogRunDuration is the range of timestamps after which a backlog changes to the next stream. Its receiver can execute only
+// as far as it has every stream. See journal/bugs/backlog-starves-later-streams.md.
+const backlogRunDuration = 100 * time.Millisecond
+
+// findOldestUnsentArchived returns the lowest timestamp of the archived proposals of sources beyond c, or order.MaxTimestamp.
+func (e *epoch) findOldestUnsentArchived(c *cursor, sources knowledge.SiteSet) order.Timestamp {
+	oldest := order.MaxTimestamp
+	for index := range e.streams {
+		if s := &e.streams[index]; sources.Has(s.origin) && max(c.proposals[index], s.base) < s.getLastArchived() {
+			oldest = min(oldest, s.getTimestamp(max(c.proposals[index], s.base)+1))
+		}
+	}
+	return oldest
+}
+
+func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.SiteSet, through order.Timestamp) {
 	for index := range e.streams {
 		s := &e.streams[index]
 		if !sources.Has(s.origin) || c.proposals[index] >= s.getCount() {
@@ -189,8 +214,12 @@ func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.Site
 		}
 		k.needsBase = k.needsBase || c.proposals[index] < s.base
 		first := max(c.proposals[index], s.base) + 1
-		proposals := k.takeSuffix(s, first)
-		if proposals == nil {
+		var proposals []*proposal
+		if through != order.MaxTimestamp {
+			if first <= s.getCount() && s.getTimestamp(first) <= through {
+				proposals = k.takeProposals(first, max(s.countThrough(through), first), s.getProposal)
+			}
+		} else if proposals = k.takeSuffix(s, first); proposals == nil {
 			proposals = k.takeProposals(first, s.getCount(), s.getProposal)
 		}
 		c.proposals[index] = first - 1 + sequence(len(proposals))

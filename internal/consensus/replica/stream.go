@@ -184,7 +184,7 @@ func (s *stream) getProposalsAfter(number sequence) iter.Seq2[sequence, *proposa
 // countThrough returns the sequence of the last held proposal at or below timestamp, or base.
 func (s *stream) countThrough(timestamp order.Timestamp) sequence {
 	return s.base + sequence(sort.Search(int(s.getCount()-s.base), func(index int) bool {
-		return s.getProposal(s.base+1+sequence(index)).timestamp > timestamp
+		return s.getTimestamp(s.base+1+sequence(index)) > timestamp
 	}))
 }
 
