@@ -65,6 +65,7 @@ beside 1,000 carts a second on distinct keys. Two of the three nodes of partitio
 | After the return | Carts resumed within seconds, and the digests agreed |
 
 The cause of the refusals at the start is not established. It is not the throttle following a refused piece, which the router excludes.
+A later run of 13 s at the same rates, with round trips of 128 ms and the carts on connections of their own, refused no such write. The slowest took 600 ms.
 
 | Crash of the carts' site on ring7, three partitions | In flight | All decided after |
 | --- | --- | --- |
