@@ -153,7 +153,7 @@ func (f *follower) followPartition(read admin.ChangeRead) error {
 	var lostTime time.Time
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		client, failoverCount := c.getCurrentClient()
-		initialPosition := read.After
+		initialPosition, attemptTime := read.After, time.Now()
 		err := runAttempt(f.ctx, client, func(ctx context.Context, client admin.Client, activity io.Writer) error {
 			return f.receiveChanges(ctx, client, activity, &read)
 		})
@@ -170,12 +170,18 @@ func (f *follower) followPartition(read admin.ChangeRead) error {
 			}
 		}
 		c.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
-		_ = timer.SleepFor(f.ctx, retryDelay) // The next attempt reports the end of f.ctx.
+		_ = timer.SleepFor(f.ctx, retryDelay-time.Since(attemptTime)) // The next attempt reports the end of f.ctx.
 	}
 }
 
 // receiveChanges appends the batches of one stream, and advances read.After. It returns the error that ends the stream.
 func (f *follower) receiveChanges(ctx context.Context, client admin.Client, activity io.Writer, read *admin.ChangeRead) error {
+	// ReadChanges needs a longer timeout, because a running node may ask every replica before it responds.
+	healthContext, cancelHealth := context.WithTimeoutCause(ctx, streamIdleTimeout, fmt.Errorf("no response for %v", streamIdleTimeout))
+	defer cancelHealth()
+	if err := client.CheckHealth(healthContext); err != nil {
+		return cmp.Or(context.Cause(healthContext), err)
+	}
 	ctx, cancelRequest := context.WithCancelCause(ctx)
 	defer cancelRequest(nil)
 	stream, err := client.ReadChanges(ctx, *read)
