@@ -167,7 +167,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 			return Operation{}, err
 		}
 	}
-	compiled.setPermissions(options.Permissions, isScriptCommand(spec) || parsed.Opcode == registry.OpcodeResolve)
+	compiled.setPermissions(options.Permissions, isScriptCommand(spec))
 	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {
 		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 	}

@@ -177,7 +177,7 @@ func TestTokenRevealsNothingToAnotherUser(t *testing.T) {
 	})
 }
 
-func TestResolveCancelsOnlyWritesOfPermittedKeys(t *testing.T) {
+func TestResolveAbortsWritesOfEveryUser(t *testing.T) {
 	const abort = "a=a*: RESOLVE a{s} t 0 => *1 aborted"
 	runScriptsAsUsers(t, map[string]string{
 		"cancelled writes": abort + `
@@ -187,28 +187,13 @@ func TestResolveCancelsOnlyWritesOfPermittedKeys(t *testing.T) {
 			root: ONCE t PUBLISH b{s} 1 => ` + replyAbortedToken + `
 			root: MULTI TOKEN b{s} t; INCR b{s}; INCR a1 => ` + replyAbortedToken + `
 			` + abort,
-		"write of other keys": abort + `
-			b=b*: ONCE t INCR b{s} => :1
-			b=b*: ONCE t INCR b{s} => :1
-			a=a*: ONCE t INCR a{s} => -ERR this token was already used for a different command
-			a=a*: RESOLVE a{s} t 0 => ` + replyForeignToken,
-		"transaction of other keys": abort + `
-			root: SET b1 5
-			root: SET b2 6 PX 1000
-			root: ONEXPIRE b2 {b2}counter 1
-			root: advance 2s
-			root: MULTI TOKEN b{s} t; INCR b{s}; INCR b1; INCR b2 => *4 +OK :1 :6 :1
-			root: MULTI TOKEN b{s} t; INCR b{s}; INCR b1; INCR b2 => *4 +OK :1 :6 :1
-			root: GET {b2}counter => 1`,
-		"overridden abort does not return": `
-			root: retention 10h
+		"writes of other keys": abort + `
+			b=b*: ONCE t INCR b{s} => ` + replyAbortedToken + `
+			root: MULTI TOKEN a{s} t; INCR b{s}; INCR b1; INCR b2 => ` + replyAbortedToken + `
+			root: ONCE t EVAL redis.call('INCR','a{s}') 1 b{s} => ` + replyAbortedToken + `
+			root: DBSIZE => :0
 			` + abort + `
-			root: retention 1h
-			root: MULTI TOKEN b{s} t; INCR b{s}; INCR b1
-			root: advance 2h
-			root: sweep
-			root: advance 1m
-			a=a*: RESOLVE a{s} t 7300 => *1 forgotten`,
+			root: RESOLVE a{s} t 0 => *1 aborted`,
 		"resolve by other users": abort + `
 			b=b*: RESOLVE b{s} t 0 => ` + replyForeignToken + `
 			a=c*: RESOLVE c{s} t 0 => *1 aborted

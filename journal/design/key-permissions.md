@@ -35,6 +35,7 @@ The owner is 8 bytes: a hash of the user's name and one of its patterns. Either 
 The abort of a restricted user stores its patterns, and yields to another user's write on none of those keys. That write replaces the record, so the aborted write still cannot run.
 Such an abort could hide that an earlier record has expired, so an unrestricted `RESOLVE` checks the horizon again.
 A user who knows a token in advance can still use it first. Only separate namespaces would prevent that.
+The yielding abort [gave two outcomes for one write](../bugs/partial-abort.md), so `RESOLVE` now aborts the writes of all keys.
 
 ## Measurement
 
