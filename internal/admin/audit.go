@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
+
+// polledPaths get one idempotent request repeatedly, until it has taken effect.
+var polledPaths = []string{"/init", "/reconfigure", "/roster", RebalancePath, "/data/init", "/data/restore-phase"}
 
 // newAuditEvent describes request. Its User is the one that the request names, whatever its password.
 func (h *Handler) newAuditEvent(kind audit.Kind, request *http.Request, outcome string) audit.Event {
@@ -42,20 +47,41 @@ func (h *Handler) auditActions(route Route) http.Handler {
 		return route.Handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		event := h.newAuditEvent(audit.KindAction, request, "started")
-		h.Audit.RecordEvent(event)
-		h.Audit.WritePending()
-		response := &auditedResponse{ResponseWriter: writer}
+		response := &auditedResponse{ResponseWriter: writer, log: h.Audit, event: h.newAuditEvent(audit.KindAction, request, "started")}
+		response.event.Aggregation = selectAggregation(route.Pattern)
+		if !route.hasJSONBody {
+			recordActionStart(response, nil)
+		}
 		route.Handler.ServeHTTP(response, request)
-		event.Detail, event.Outcome = response.detail, cmp.Or(response.errorStatus, audit.OutcomeOK)
-		h.Audit.RecordEvent(event)
+		response.event.Outcome = cmp.Or(response.errorStatus, audit.OutcomeOK)
+		response.writeRecord()
 	})
 }
 
-// auditedResponse collects the fields of an action's record.
+// selectAggregation gives each request its own records, unless one command of the operator sends many to the route with this pattern.
+func selectAggregation(pattern string) audit.Aggregation {
+	switch method, path, _ := strings.Cut(pattern, " "); {
+	case method == http.MethodGet:
+		return audit.AggregateAll
+	case slices.Contains(polledPaths, path):
+		return audit.AggregateConsecutive
+	case strings.HasPrefix(path, "/data/"):
+		return audit.AggregateAll
+	}
+	return audit.AggregateNone
+}
+
+// auditedResponse collects the fields of an action's records.
 type auditedResponse struct {
 	http.ResponseWriter
-	detail, errorStatus string
+	log         *audit.Log
+	event       audit.Event
+	errorStatus string
+}
+
+func (r *auditedResponse) writeRecord() {
+	r.log.RecordEvent(r.event)
+	r.log.WritePending()
 }
 
 // Unwrap serves http.ResponseController.
@@ -68,18 +94,19 @@ func (r *auditedResponse) WriteHeader(status int) {
 	r.ResponseWriter.WriteHeader(status)
 }
 
-// setAuditDetail adds the parameters in body to the record of an action. It lists types that hold no key or value.
-func setAuditDetail(writer http.ResponseWriter, body any) {
+// recordActionStart writes the first record of an action, with the parameters in body. It lists types that hold no key or value.
+func recordActionStart(writer http.ResponseWriter, body any) {
 	response, isAudited := writer.(*auditedResponse)
 	if !isAudited {
 		return
 	}
 	switch body := body.(type) {
 	case schemeRequest:
-		response.detail = body.Name
+		response.event.Detail = body.Name
 	case RebalanceRequest:
-		response.detail = fmt.Sprint("partitions ", body.Partitions)
+		response.event.Detail = fmt.Sprint("partitions ", body.Partitions)
 	case ReconfigurationRequest:
-		response.detail = fmt.Sprintf("%d nodes, dry_run %t, trust_disks %t", len(body.Target.Nodes), body.IsDryRun, body.AreDisksTrusted)
+		response.event.Detail = fmt.Sprintf("%d nodes, dry_run %t, trust_disks %t", len(body.Target.Nodes), body.IsDryRun, body.AreDisksTrusted)
 	}
+	response.writeRecord()
 }

@@ -29,17 +29,19 @@ type Route struct {
 	Handler http.Handler
 	// MaxBodyBytes bounds the body of a request. It defaults to 64 KiB.
 	MaxBodyBytes int64
+	// hasJSONBody is set if Handler calls recordActionStart with the decoded body.
+	hasJSONBody bool
 }
 
 // NewJSONRoute returns a route that decodes the body, if there is one, and encodes the result of serve.
 func NewJSONRoute[Request, Response any](pattern string, access Access, serve func(context.Context, Request) (Response, error)) Route {
-	return Route{Pattern: pattern, Access: access, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return Route{Pattern: pattern, Access: access, hasJSONBody: true, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body Request
 		if err := json.NewDecoder(request.Body).Decode(&body); err != nil && !errors.Is(err, io.EOF) {
 			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
 			return
 		}
-		setAuditDetail(writer, body)
+		recordActionStart(writer, body)
 		document, err := serve(request.Context(), body)
 		writeResponse(writer, document, err)
 	})}

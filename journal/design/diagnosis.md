@@ -20,7 +20,8 @@ must not be able to make distinct ones: `CONFIG SET` records the names of its pa
 Error messages quote arguments, so a record has only the code. An unknown user name is replaced, because swapped arguments put a password there.
 
 An HTTP action is recorded before it runs too, since a backup takes long and an action may end the node. The price of summing is that a crash
-loses up to a minute of repetitions. For `scheme set` A, B, A within a minute, that includes the second A.
+loses up to a minute of repetitions. For `scheme set` A, B, A within a minute, that included the second A.
+Since [a review](../reviews/permissions-and-diagnosis.md), each action that changes something has its own record, and that of `CONFIG SET` has the values.
 
 On a local cluster of seven nodes with TLS, 15,000 connections each sent 20 refused commands and a login, in 52 s. That gave four records, with exact counts.
 The 15 writes sent meanwhile took 131.6 ms on average at the node. `CLIENT KILL USER` then closed 3,000 connections in 120 ms, and `CLIENT LIST` listed them in 25 ms.

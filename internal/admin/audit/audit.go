@@ -1,5 +1,5 @@
 // Package audit writes logins, refusals and administrative actions to a node's log. It writes an event's first
-// occurrence in each summaryInterval at once, and the repetitions as one record. See journal/design/diagnosis.md.
+// occurrence at once, and sums the repetitions that its Aggregation allows. See journal/design/diagnosis.md.
 package audit
 
 import (
@@ -38,6 +38,18 @@ const (
 	UnknownUser = "(unknown)"
 )
 
+// Aggregation selects the repetitions of a KindAction that share one record.
+type Aggregation uint8
+
+const (
+	// AggregateAll sums all repetitions in a summaryInterval, as for every other Kind.
+	AggregateAll Aggregation = iota
+	// AggregateConsecutive sums the polls of one action, until a different action without AggregateAll occurs.
+	AggregateConsecutive
+	// AggregateNone writes each occurrence. The caller must bound their rate, for example with WritePending.
+	AggregateNone
+)
+
 // Event must contain no password, key or value. User, Action and Outcome must come from bounded sets.
 type Event struct {
 	Kind Kind
@@ -48,8 +60,9 @@ type Event struct {
 	// Action is the name of a command, or the pattern of a route.
 	Action string
 	// Detail has the parameters of a KindAction.
-	Detail  string
-	Outcome string
+	Detail      string
+	Outcome     string
+	Aggregation Aggregation
 }
 
 // group is a number of events that differ at most in their port.
@@ -59,6 +72,24 @@ type group struct {
 	lastTime time.Time
 }
 
+// summary counts the repetitions of the events whose first occurrence is recorded.
+type summary struct {
+	groups  []group
+	indexes map[Event]int // of groups
+}
+
+// drainGroups appends the groups with repetitions to records, and empties s.
+func (s *summary) drainGroups(records []group) []group {
+	for _, repeated := range s.groups {
+		if repeated.count > 0 {
+			records = append(records, repeated)
+		}
+	}
+	s.groups = nil
+	clear(s.indexes)
+	return records
+}
+
 // Log is safe for concurrent use.
 type Log struct {
 	handler slog.Handler
@@ -66,17 +97,21 @@ type Log struct {
 	outputMutex sync.Mutex
 
 	// mutex is never held during a write.
-	mutex        sync.Mutex
-	pending      []group
-	repetitions  []group
-	groupIndexes map[Event]int // of repetitions
+	mutex             sync.Mutex
+	pending           []group
+	actions, accesses summary // of KindAction, and of the other kinds
+	// lastAction is the latest one without AggregateAll. It has no port and no Outcome.
+	lastAction   Event
 	groupCounts  map[Kind]int
-	summaryTimer *time.Timer // nil while repetitions is empty
+	summaryTimer *time.Timer // nil until the first event of a summaryInterval
 }
 
 // New returns a Log that writes to logger, whatever its level.
 func New(logger *slog.Logger) *Log {
-	return &Log{handler: logger.Handler(), groupIndexes: map[Event]int{}, groupCounts: map[Kind]int{}}
+	return &Log{
+		handler: logger.Handler(), groupCounts: map[Kind]int{},
+		actions: summary{indexes: map[Event]int{}}, accesses: summary{indexes: map[Event]int{}},
+	}
 }
 
 // RecordEvent never waits for the output, so a fiber may call it.
@@ -88,23 +123,36 @@ func (l *Log) RecordEvent(event Event) {
 	key.Address, _, _ = net.SplitHostPort(event.Address) // An empty address has an empty host.
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	index, isRepeated := l.groupIndexes[key]
+	repetitions, hasWriter := &l.accesses, len(l.pending) > 0
+	if event.Kind == KindAction {
+		repetitions = &l.actions
+		l.beginActionLocked(key)
+	}
+	index, isRepeated := repetitions.indexes[key]
 	if !isRepeated && event.Kind != KindAction && l.groupCounts[event.Kind] >= maxGroupCount {
 		key.Address = otherHosts
-		index, isRepeated = l.groupIndexes[key]
+		index, isRepeated = repetitions.indexes[key]
 	}
 	if isRepeated {
-		l.repetitions[index].count++
-		l.repetitions[index].lastTime = now
+		repetitions.groups[index].count++
+		repetitions.groups[index].lastTime = now
 		return
 	}
-	l.groupIndexes[key], l.repetitions = len(l.repetitions), append(l.repetitions, group{Event: key})
+	repetitions.indexes[key], repetitions.groups = len(repetitions.groups), append(repetitions.groups, group{Event: key})
 	l.groupCounts[event.Kind]++
 	if l.summaryTimer == nil {
 		l.summaryTimer = time.AfterFunc(summaryInterval, l.WriteSummary)
 	}
-	if l.pending = append(l.pending, group{event, 1, now}); len(l.pending) == 1 {
+	if l.pending = append(l.pending, group{event, 1, now}); !hasWriter {
 		go l.WritePending()
+	}
+}
+
+// beginActionLocked ends the groups of earlier actions unless action may join them, so that the records keep their order.
+func (l *Log) beginActionLocked(action Event) {
+	action.Outcome = ""
+	if action.Aggregation == AggregateNone || action.Aggregation == AggregateConsecutive && action != l.lastAction {
+		l.pending, l.lastAction = l.actions.drainGroups(l.pending), action
 	}
 }
 
@@ -115,16 +163,11 @@ func (l *Log) WritePending() { l.writeGroups(func() {}) }
 func (l *Log) WriteSummary() { l.writeGroups(l.endIntervalLocked) }
 
 func (l *Log) endIntervalLocked() {
-	for _, repeated := range l.repetitions {
-		if repeated.count > 0 {
-			l.pending = append(l.pending, repeated)
-		}
-	}
+	l.pending = l.actions.drainGroups(l.accesses.drainGroups(l.pending))
 	if l.summaryTimer != nil {
 		l.summaryTimer.Stop()
 	}
-	l.repetitions, l.summaryTimer = nil, nil
-	clear(l.groupIndexes)
+	l.summaryTimer = nil
 	clear(l.groupCounts)
 }
 

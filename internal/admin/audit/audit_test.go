@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"log/slog"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -69,6 +70,23 @@ func TestFloodAtBlockedOutputLosesNoCountAndNoOtherKind(t *testing.T) {
 	output.expectCounts(t, map[string]int{
 		"event=refusal": maxGroupCount + 2, "client=(other) action=set outcome=NOAUTH count=99\n": 1, "event=action": maxGroupCount + 100, "event=login": 2,
 	})
+}
+
+func TestActionsAreWrittenInOrderBeforeTheIntervalEnds(t *testing.T) {
+	for aggregation, expected := range map[Aggregation]string{
+		AggregateAll: "1A 1B ", AggregateConsecutive: "1A 2A 1B 1A ", AggregateNone: "1A 1A 1A 1B 1A ",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			log, output := newTestLog()
+			for _, detail := range "AAABA" {
+				log.RecordEvent(Event{Kind: KindAction, Detail: string(detail), Aggregation: aggregation})
+				synctest.Wait()
+			}
+			if actual := regexp.MustCompile(`.*count=(\d+) detail=(.)\n`).ReplaceAllString(output.text.String(), "$1$2 "); actual != expected {
+				t.Errorf("aggregation %d wrote the counts and details %q, expected %q", aggregation, actual, expected)
+			}
+		})
+	}
 }
 
 func TestTextCannotForgeRecord(t *testing.T) {

@@ -2,8 +2,11 @@ package server
 
 import (
 	"bytes"
+	"errors"
+	"net"
 
 	"github.com/vurelia/onetrip/internal/admin/audit"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/frontend/commandstats"
 )
 
@@ -46,14 +49,22 @@ func (c *connection) auditLogin(name string, err error) {
 	c.server.options.Audit.RecordEvent(event)
 }
 
-// newAuditedHandler records each call of handle as an action. formatDetail, unless nil, describes a successful one.
+// newAuditedHandler records each call of handle as an action. formatDetail, unless nil, describes one that may have taken effect.
+// The record of such a call is written before its reply.
 func newAuditedHandler(handle handler, formatDetail func(arguments [][]byte, reply []byte) string) handler {
 	return func(c *connection, arguments [][]byte) ([]byte, error) {
 		reply, err := handle(c, arguments)
 		event := c.call.newAuditEvent(audit.KindAction, err)
 		switch {
-		case err == nil && formatDetail != nil:
-			event.Detail = formatDetail(arguments, reply)
+		case err == nil || event.Outcome == "UNKNOWN" || errors.Is(err, net.ErrClosed):
+			if event.Aggregation = audit.AggregateNone; formatDetail != nil {
+				event.Detail = formatDetail(arguments, reply)
+			} else if c.getRole() < config.RoleAdmin { // SCRIPT FLUSH takes no round trip, so a writer's loop would flood the log.
+				event.Aggregation = audit.AggregateAll
+			}
+			c.server.options.Audit.RecordEvent(event)
+			c.pipeline.reader.RunBlocking(c.server.options.Audit.WritePending)
+			return reply, err
 		case event.Outcome == "NOPERM" && c.transaction.isOpen: // The error becomes an element of the reply to EXEC.
 			event.Kind = audit.KindRefusal
 		case event.Outcome == "NOPERM": // recordReply records it.

@@ -147,8 +147,7 @@ func TestLoginsRefusalsAndActionsAreAudited(t *testing.T) {
 		"HELLO 2 AUTH reader reader-password => ...", "SET secret secret => NOPERM ...", "MULTI => OK", "SCRIPT FLUSH => QUEUED", "DISCARD => OK",
 		"AUTH writer writer-password => OK", "DEL secret => NOPERM the key secret", "SLOWLOG GET => NOPERM ...'slowlog|get'...", "SLOWLOG LEN => NOPERM ...", "SLOWLOG RESET => NOPERM ...",
 		"CLIENT KILL ID 1 => NOPERM ...", "CONFIG SET slowlog-max-len 0 => NOPERM ...", "SCRIPT FLUSH => OK", "CONFIG SET requirepass secret => ERR ...",
-		"AUTH root root-password => OK", "CONFIG SET SLOWLOG-max-len 1 => OK", "SLOWLOG RESET => OK", "CLIENT KILL USER writer => 0")
-	options.Audit.WritePending()
+		"AUTH root root-password => OK", "CONFIG SET SLOWLOG-max-len 1 => OK", "SLOWLOG RESET => OK", "SLOWLOG RESET => OK", "CLIENT KILL USER writer => 0")
 	const expected = `refusal user="" action=get outcome=NOAUTH
 refusal user="" action=exec outcome=NOAUTH
 failed_login user=(unknown) action=auth outcome=WRONGPASS
@@ -166,7 +165,8 @@ refusal user=writer action=config|set outcome=NOPERM
 action user=writer action=script|flush outcome=ok
 action user=writer action=config|set outcome=ERR
 login user=root action=auth outcome=ok
-action user=root action=config|set outcome=ok detail=slowlog-max-len
+action user=root action=config|set outcome=ok detail="SLOWLOG-max-len 1"
+action user=root action=slowlog|reset outcome=ok
 action user=root action=slowlog|reset outcome=ok
 action user=root action=client|kill outcome=ok detail="closed 0: USER writer"
 `

@@ -1,11 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
@@ -90,11 +90,7 @@ func newConfigSetError(parameterName string, cause error) error {
 	return fmt.Errorf("ERR CONFIG SET failed (possibly related to argument '%s') - %w", parameterName, cause)
 }
 
-// formatParameterNames describes a successful CONFIG SET. With the values, any writer could flood the audit log with distinct actions.
-func formatParameterNames(arguments [][]byte, _ []byte) string {
-	var names []string
-	for pair := range slices.Chunk(arguments[2:], 2) {
-		names = append(names, strings.ToLower(string(pair[0])))
-	}
-	return strings.Join(names, " ")
+// formatParameters describes a CONFIG SET whose names and values are valid.
+func formatParameters(arguments [][]byte, _ []byte) string {
+	return string(bytes.Join(arguments[2:], []byte(" ")))
 }

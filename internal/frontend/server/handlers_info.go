@@ -19,7 +19,7 @@ import (
 
 var configSubcommands = map[string]subcommand{
 	"get": {-3, (*connection).handleConfigGet},
-	"set": {-4, newAuditedHandler((*connection).handleConfigSet, formatParameterNames)},
+	"set": {-4, newAuditedHandler((*connection).handleConfigSet, formatParameters)},
 }
 
 func readHeapBytes() uint64 {

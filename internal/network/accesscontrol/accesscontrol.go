@@ -52,7 +52,7 @@ func (a Credentials) BuildReloadTasks(registerer prometheus.Registerer, logger *
 		}, func() float64 { return float64(identity.GetExpiryTime().Unix()) }))
 	}
 	if users != nil {
-		tasks = append(tasks, newReloadTask(registerer, logger, auditLog, "users", a.reloadUsers, a.configPath))
+		tasks = append(tasks, newReloadTask(registerer, logger, auditLog, "users", func() error { return a.reloadUsers(auditLog) }, a.configPath))
 		registerer.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "onetrip_login_failures_total", Help: "Failed logins at the client and admin addresses.",
 		}, func() float64 { return float64(users.GetFailureCount()) }))
@@ -61,7 +61,7 @@ func (a Credentials) BuildReloadTasks(registerer prometheus.Registerer, logger *
 }
 
 // reloadUsers never turns logins off.
-func (a Credentials) reloadUsers() error {
+func (a Credentials) reloadUsers(auditLog *audit.Log) error {
 	cluster, err := config.Load(a.configPath)
 	if err != nil {
 		return err
@@ -69,7 +69,9 @@ func (a Credentials) reloadUsers() error {
 	if len(cluster.Users) == 0 {
 		return errors.New("the configuration has no [[user]]; turning logins off requires a restart")
 	}
-	a.Users.Replace(cluster.Users)
+	for _, change := range a.Users.Replace(cluster.Users) {
+		auditLog.RecordEvent(audit.Event{Kind: audit.KindAction, Action: "change user", Detail: change, Outcome: audit.OutcomeOK, Aggregation: audit.AggregateNone})
+	}
 	return nil
 }
 
@@ -92,7 +94,7 @@ func newReloadTask(registerer prometheus.Registerer, logger *slog.Logger, auditL
 			if !isNewResult {
 				continue
 			}
-			event := audit.Event{Kind: audit.KindAction, Action: "reload " + subject, Outcome: audit.OutcomeOK}
+			event := audit.Event{Kind: audit.KindAction, Action: "reload " + subject, Outcome: audit.OutcomeOK, Aggregation: audit.AggregateNone}
 			if err != nil {
 				event.Outcome = "failed"
 				hasFailed.Set(1)

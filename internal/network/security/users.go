@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,8 +87,8 @@ func NewUsers(users []config.User) *Users {
 	return u
 }
 
-// Replace applies a new list of users.
-func (u *Users) Replace(users []config.User) {
+// Replace applies a new list of users, and describes each account that it has changed.
+func (u *Users) Replace(users []config.User) (changes []string) {
 	previous, accounts := *u.accounts.Load(), map[string]*Account{}
 	for _, user := range users {
 		account := previous[user.Name]
@@ -96,6 +97,7 @@ func (u *Users) Replace(users []config.User) {
 		}
 		if current := account.GetPermissions(); current == nil || current.Role != user.Role || !slices.Equal(current.KeyPatterns, user.KeyPatterns) {
 			account.permissions.Store(&Permissions{Role: user.Role, KeyPatterns: slices.Clone(user.KeyPatterns)})
+			changes = append(changes, describeChange(previous[user.Name], account))
 		}
 		accounts[user.Name] = account
 	}
@@ -104,7 +106,24 @@ func (u *Users) Replace(users []config.User) {
 		if accounts[name] != account {
 			account.permissions.Store(&Permissions{Role: config.RoleNone})
 		}
+		if accounts[name] == nil {
+			changes = append(changes, name+": removed")
+		}
 	}
+	slices.Sort(changes)
+	return changes
+}
+
+// describeChange omits the password hash. previous is nil for a new name.
+func describeChange(previous, current *Account) string {
+	change := "new permissions"
+	if previous == nil {
+		change = "added"
+	} else if previous != current {
+		change = "new password"
+	}
+	permissions := current.GetPermissions()
+	return fmt.Sprintf("%s: %s, role %v, key_patterns %q", current.Name, change, permissions.Role, permissions.KeyPatterns)
 }
 
 // GetFailureCount returns the number of logins that have failed.

@@ -105,3 +105,18 @@ func TestPasswordStaysOnLoopbackWithoutTLS(t *testing.T) {
 		}
 	}
 }
+
+func TestReplaceDescribesEachChangedAccount(t *testing.T) {
+	users := security.NewUsers([]config.User{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "unchanged"}})
+	changes := users.Replace([]config.User{
+		{Name: "unchanged"}, {Name: "d", Role: config.RoleMonitor}, {Name: "b", Role: config.RoleAdmin, PasswordHash: "secret"},
+		{Name: "a", Role: config.RoleReadWrite, KeyPatterns: []string{"cart:*"}},
+	})
+	const expected = `a: new permissions, role read-write, key_patterns ["cart:*"]
+b: new password, role admin, key_patterns []
+c: removed
+d: added, role monitor, key_patterns []`
+	if actual := strings.Join(changes, "\n"); actual != expected {
+		t.Errorf("Replace returned:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
