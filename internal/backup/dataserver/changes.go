@@ -25,7 +25,7 @@ import (
 
 const (
 	methodReadChanges rpc.Method = "read-changes"
-	// maxHistoryBytes bounds the changes that a replica retains, up to a sixteenth of the heap limit.
+	// maxHistoryBytes bounds the changes that a replica retains. A node's replicas share a sixteenth of the heap limit.
 	maxHistoryBytes = 128 << 20
 	// A stream has one batch for each batchInterval, unless they are cut at targetBatchBytes.
 	batchInterval    = 200 * time.Millisecond
@@ -33,7 +33,8 @@ const (
 )
 
 func (s *Server) getHistoryOptions() changehistory.Options {
-	return changehistory.Options{MaxBytes: min(maxHistoryBytes, limits.GetHeapLimit()/16), ReadClock: func() changehistory.ClockReading {
+	maxBytes := min(maxHistoryBytes, limits.GetHeapLimit()/16/max(len(s.Views.GetPartitions()), 1))
+	return changehistory.Options{MaxBytes: maxBytes, ReadClock: func() changehistory.ClockReading {
 		protocolTime, unixTime := s.Monitor.ReadProtocolAndUnixTime()
 		return changehistory.ClockReading{Protocol: protocolTime, Unix: unixTime}
 	}}
