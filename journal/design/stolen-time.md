@@ -43,3 +43,10 @@ The latency of all writes rises: Ireland's are now answered, and Milan carries t
 - Milan can still refuse commands while it takes over from Ireland. The scenario of 9 s failed on 330 of those before 337cf739 and 52b4523e were reverted. It passes since, with 45 failed commands at Ireland and 1.89 / 5.35 floors; only seed 1 was run.
 - Without Milan and Ireland, writes take 1.57 floors at a light load.
 - A replica that executes more slowly than the load arrives never votes again. The snapshot that never finished was not reproduced.
+
+## A second attempt
+
+It is not in the product either. While a majority was unsaturated, only that majority and one spare voter limited admission, and a replica that other sites' writes saturated rerouted its clients.
+Simulated refusals at the six healthy sites fell from 19,449 to 0 in four seeds. But `TestSiteReturnsAtPeakWithoutAffectingOtherSites` failed, with a vote after 15.4 s and 918 timeouts, for an unknown cause.
+It also showed why a starved node no longer becomes a learner: e80eb269 exempts every lagging non-voter from the speed check, and the node leaves the voters first.
+And the step delay misses a slowly growing lag: it kept resetting to about 30 ms while the lag rose from 150 to 900 ms.
