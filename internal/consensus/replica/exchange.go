@@ -14,7 +14,7 @@ import (
 // peers, which ask theirs. A query that cannot be answered yet is dropped, and its sender repeats it (rules X7 and X9).
 
 const (
-	// maxQueryInterval applies to a piece that lacks only its partners' inputs, and suspendedQueryInterval once it is suspended.
+	// maxQueryInterval applies until a piece is suspended, and suspendedQueryInterval afterwards.
 	maxQueryInterval, suspendedQueryInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	// maxQueriedPieces bounds the pieces that one tick asks about.
 	maxQueriedPieces = 2048
@@ -76,27 +76,15 @@ func (r *Replica) queryMissingInputs() {
 			continue
 		}
 		r.positions.needsSnapshot = r.positions.needsSnapshot || c.isCollected
-		if now-c.queriedAt > r.getQueryInterval(c) && queriedCount < maxQueriedPieces {
+		interval := min((now-c.coveredAt)/4, maxQueryInterval)
+		if c.proposal.isSuspended {
+			interval = suspendedQueryInterval
+		}
+		if now-c.queriedAt > interval && queriedCount < maxQueriedPieces {
 			c.queriedAt, queriedCount = now, queriedCount+1
 			r.queryInputs(c, peers)
 		}
 	}
-}
-
-// getQueryInterval is longer for a piece that could not execute yet even with its inputs, while its partners still send theirs.
-func (r *Replica) getQueryInterval(c *piece) time.Duration {
-	switch waitDuration := r.now.Monotonic - c.coveredAt; {
-	case c.proposal.isSuspended:
-		return suspendedQueryInterval
-	case c.inputs[c.ownIndex] == nil && !slices.ContainsFunc(c.participants, r.isPartnerSilent):
-		return max(waitDuration/2, maxQueryInterval)
-	default:
-		return min(waitDuration/4, maxQueryInterval)
-	}
-}
-
-func (r *Replica) isPartnerSilent(p participant) bool {
-	return p.partition != r.transactions.partition && r.now.Monotonic-r.transactions.exchange.getPartner(p.partition).answeredAt > maxQueryInterval
 }
 
 func (r *Replica) listPeersByDistance() []knowledge.Site {
@@ -118,7 +106,8 @@ func (r *Replica) queryInputs(c *piece, peers []knowledge.Site) {
 		}}
 		r.counters.InputQueries++
 		r.sendToPartner(producer.partition, &item)
-		if len(peers) > 0 && (r.isPartnerSilent(producer) || waitDuration > r.roundTimeout/2) {
+		isSilent := r.now.Monotonic-r.transactions.exchange.getPartner(producer.partition).answeredAt > maxQueryInterval
+		if len(peers) > 0 && (isSilent || waitDuration > r.roundTimeout/2) {
 			c.peerQueryCount = peerIndex + 1
 			r.sendToPeer(peers[peerIndex%len(peers)], &item)
 		}

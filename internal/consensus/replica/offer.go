@@ -13,10 +13,8 @@ import (
 // the same attempt from a round's offers (rules X1 to X3).
 
 const (
-	// offerMargin is added to the measured delay of the last offer. It doubles in each of the first maxLeadDoublings further rounds.
+	// offerMargin covers the hop of the last offer. It doubles in each of the first maxLeadDoublings further rounds.
 	offerMargin = time.Millisecond
-	// maxOfferDelay clips a sample of that delay, and offerDelayHalfLife is the age at which a sample counts half.
-	maxOfferDelay, offerDelayHalfLife = 20 * time.Millisecond, 500 * time.Millisecond
 	// offerTimeout is how long a piece waits for its partners' offers before it is returned.
 	offerTimeout = time.Second
 	// timestampStep separates the timestamps of one stream.
@@ -69,19 +67,6 @@ type negotiationTable struct {
 	unoffered, offered []*negotiation
 	scheduled          []scheduledPiece // by dueTime
 	lastOfferTime      order.Timestamp
-	// peakOfferDelay decays from peakOfferDelayAt.
-	peakOfferDelay, peakOfferDelayAt time.Duration
-}
-
-// estimateOfferDelay returns a decaying maximum of the time from the last offer of a round until this replica has all.
-func (t *negotiationTable) estimateOfferDelay(now time.Duration) time.Duration {
-	return t.peakOfferDelay * offerDelayHalfLife / (offerDelayHalfLife + now - t.peakOfferDelayAt)
-}
-
-func (t *negotiationTable) recordOfferDelay(now, delay time.Duration) {
-	if delay = min(delay, maxOfferDelay); delay > t.estimateOfferDelay(now) {
-		t.peakOfferDelay, t.peakOfferDelayAt = delay, now
-	}
 }
 
 func (t *negotiationTable) findOrAddNegotiation(id uint64) *negotiation {
@@ -192,8 +177,7 @@ func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 	made := offer{
 		partition: r.transactions.partition, round: n.round, nonce: nonce, voidAttempt: n.agreement.attempt, epoch: e.number,
 		time: t.lastOfferTime, minimum: max(minimum, s.horizon, r.transactions.suspension.highestTimestamp), retryLead: lead,
-		delay: s.role.Offset + r.estimateForwardDelay(s) + t.estimateOfferDelay(r.now.Monotonic) +
-			(offerMargin+r.cadence.batchingInterval/2)<<min(n.round, maxLeadDoublings),
+		delay: s.role.Offset + r.estimateForwardDelay(s) + (offerMargin+r.cadence.batchingInterval/2)<<min(n.round, maxLeadDoublings),
 	}
 	n.state, n.offeredAt, t.offered = stateOffered, r.now.Monotonic, append(t.offered, n)
 	n.recordOffer(made)

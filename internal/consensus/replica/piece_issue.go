@@ -18,9 +18,8 @@ const issueTolerance = 100 * time.Microsecond
 // agreement is the attempt that the offers of one round determine.
 type agreement struct {
 	envelope
-	lane          lane
-	retryLead     time.Duration
-	lastOfferTime order.Timestamp
+	lane      lane
+	retryLead time.Duration
 }
 
 type scheduledPiece struct {
@@ -50,7 +49,6 @@ func (n *negotiation) deriveAgreement() (derived agreement, isComplete bool) {
 	if derived.retryLead > 0 {
 		derived.lane = retryLane
 	}
-	derived.lastOfferTime = highest.time
 	derived.timestamp = (max(highest.time.Add(highest.delay+derived.retryLead), highest.minimum) | streamIDMask) + 1
 	return derived, true
 }
@@ -65,7 +63,6 @@ func (r *Replica) scheduleIfAgreed(n *negotiation) {
 		return
 	}
 	t, s := &r.transactions.negotiations, e.getStream(r.site, derived.lane)
-	t.recordOfferDelay(r.now.Monotonic, r.now.Timestamp.Sub(derived.lastOfferTime))
 	derived.timestamp += order.Timestamp(s.id)
 	n.state, n.agreement = stateScheduled, derived
 	dueTime := derived.timestamp.Add(-s.role.Offset - r.estimateForwardDelay(s) - derived.retryLead)

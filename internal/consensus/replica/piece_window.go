@@ -17,8 +17,6 @@ const (
 	maxKeyBacklog         = 100 * time.Millisecond
 	// targetKeyBacklog is added to the round for the period of recent executions, and so is the backlog under overload.
 	targetKeyBacklog = suspensionDelay / 5
-	// refusalRange is the backlog beyond maxKeyBacklog over which the refused share of a key's new pieces rises from 0 to 1.
-	refusalRange = 2 * maxKeyBacklog
 )
 
 // pieceWindow belongs to a key with unanswered pieces of this site.
@@ -40,17 +38,6 @@ func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
 		}
 		queue := r.scheduler.keys.getQueue(key)
 		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].position.IsBefore(backlogBound)
-	})
-}
-
-// exceedsKeyBacklog reports whether a piece on keys must be refused because pieces on many keys wait for each other, which fills no
-// window. The limit derives from the random transactionID, so that all participants refuse the same transactions.
-func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, transactionID uint64) bool {
-	bound := r.transactions.decided
-	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-maxKeyBacklog - time.Duration(transactionID%uint64(refusalRange)))
-	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		queue := r.scheduler.keys.getQueue(key)
-		return len(queue) > 0 && queue[0].position.Epoch <= bound.Epoch && queue[0].position.Timestamp < bound.Timestamp
 	})
 }
 

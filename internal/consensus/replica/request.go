@@ -65,7 +65,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
 	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes,
-		submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction.ID)):
+		submitted.Transaction != nil && r.exceedsPieceWindow(submitted.Keys):
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
 	case submitted.Transaction != nil:
