@@ -21,6 +21,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Overlapping cache misses](design/cache-misses.md)
 - [The memory of a replica that catches up, and of long values](design/catch-up-memory.md)
 - [Each checkpoint carries its slots, restore phase and time](design/checkpoint-summary.md)
+- [Which steps of CI overlap](design/ci-step-overlap.md)
 - [Client connections: pipelining, memory bounds and CPU](design/client-connections.md)
 - [A holdover for each node](design/clock-holdover.md)
 - [A cluster time that follows no fast slew](design/clock-slews.md)
@@ -39,6 +40,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The protocol core](design/core-design.md)
 - [Overload on slow nodes](design/credit-throttle.md)
 - [Backup, restore, export and import](design/data-transfers.md)
+- [Audit log, slow log and statistics by command](design/diagnosis.md)
 - [One generator a site](design/distributed-benchmark.md)
 - [Draining a node](design/drain.md)
 - [Comparing with etcd on the same delays](design/etcd-comparison.md)
@@ -63,6 +65,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cost of an idle node](design/idle-cost.md)
 - [Rows in place](design/in-place-rows.md)
 - [The cost of ordering a proposal](design/key-owners.md)
+- [Key patterns are checked at the client's node, and travel with scripts and tokens](design/key-permissions.md)
 - [Large payloads on slow links](design/large-payloads.md)
 - [The local cluster's supervisor](design/local-cluster.md)
 - [Local reads](design/local-reads.md)
@@ -87,9 +90,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Lag as the limiter's signal, and two faults of slow links](design/overload-lag.md)
 - [Packages](design/packages.md)
 - [Frequent packet loss](design/packet-loss.md)
+- [Parallel backup tests](design/parallel-backup-tests.md)
 - [The peak of one partition, and the CPU outside storage](design/peak-throughput.md)
 - [One estimate of each peer's delay](design/peer-delay.md)
 - [Building the next batch while one runs](design/pipelined-batches.md)
+- [Point-in-time recovery](design/point-in-time-recovery.md)
 - [The limits of a process](design/process-limits.md)
 - [Batching under processor contention](design/processor-contention.md)
 - [An archive for stable proposals](design/proposal-archive.md)
@@ -102,6 +107,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The structure of the replica](design/replica-structure.md)
 - [The allocations of replication](design/replication-allocations.md)
 - [One deadline for each request](design/request-deadline.md)
+- [Restarting with 12 million keys](design/restart-time.md)
 - [Restarted replicas](design/restarted-replicas.md)
 - [Refusing clients during a restore](design/restore-phase.md)
 - [A site that fails and returns at peak](design/return-at-peak.md)
@@ -113,6 +119,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Witnesses, advance closes, early votes and mixtures](design/scheme-trade-offs.md)
 - [A second path against packet loss](design/second-path.md)
 - [TLS and logins](design/security.md)
+- [One test binary for many mutants](design/shared-mutant-binaries.md)
 - [The deterministic simulator](design/simulator.md)
 - [Links that carry less than the load](design/slow-links.md)
 - [A slow replica stands by](design/slow-replica.md)
@@ -141,6 +148,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Reviews and independent checks
 
+- [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
 - [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
@@ -161,6 +169,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of local reads](reviews/local-reads.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
+- [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
+- [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
@@ -182,9 +192,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Bugs
 
+- [`redis.acl_check_cmd` panicked in the compilation of `EVAL`](bugs/acl-check-in-token-probe.md)
 - [`scheme set` and `verify` failed when a partition was deleted](bugs/admin-commands-fail-during-shrink.md)
 - [Admission refused after 333 ms, and its throttle outlasted an overload](bugs/admission-sheds-early.md)
 - [redis-py's asyncio cluster client does not fail over](bugs/asyncio-client-keeps-replica-role.md)
+- [A returning replica took a snapshot although its peers had the log](bugs/backlog-starves-later-streams.md)
 - [A backup during a restore was empty, with exit status 0](bugs/backup-during-restore-is-empty.md)
 - [A finished backup was gone after a power loss](bugs/backup-lost-after-power-loss.md)
 - [A backup's manifest was readable by everyone](bugs/backup-manifest-is-readable.md)
@@ -194,6 +206,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`reconfigure` counted a blocked replica as redundancy](bugs/blocked-replica-counts-as-redundancy.md)
 - [A node with a blocked disk stayed ready and failed its clients](bugs/blocked-replica-stays-ready.md)
 - [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
+- [A log write without direct I/O blocks the fibers](bugs/buffered-log-write-blocks-fibers.md)
 - [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
@@ -309,18 +322,21 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A new partition ignored `scheme set`](bugs/new-partition-ignores-scheme.md)
 - [Earlier releases called an intact backup damaged](bugs/newer-backup-is-called-damaged.md)
 - [A node refuses the keys of a partition that serves](bugs/no-route-to-serving-partition.md)
+- [A notification is missed silently around `CONFIG SET`](bugs/notification-missed-after-config-set.md)
 - [An older tombstone dropped a new hold's refund](bugs/old-tombstone-drops-refund.md)
 - [A node that hung while opening its stores could not be replaced](bugs/opening-node-blocks-replacement.md)
 - [A node that was opening its stores neither drained nor followed the membership](bugs/opening-node-is-half-started.md)
 - [An outage looked healthy](bugs/outage-looks-healthy.md)
 - [Overwritten long values keep their disk space](bugs/overwritten-values-keep-disk-space.md)
 - [A backlog on a saturated detour got `-NOQUORUM`](bugs/paced-backlog-gets-noquorum.md)
+- [A write committed after a restricted user's RESOLVE had replied "aborted"](bugs/partial-abort.md)
 - [Partial requests exceeded a small node's memory](bugs/partial-requests-exceed-memory.md)
 - [A partly connected site runs out of memory](bugs/partly-connected-site-runs-out-of-memory.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
 - [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
+- [The processor count ignores a resize](bugs/processor-count-ignores-resize.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
 - [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
@@ -378,6 +394,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A test expected `STALEGET` to show its own write](bugs/seat-map-test-reads-own-write.md)
 - [A silent site stayed live for up to 1.25 s](bugs/silent-site-stays-live.md)
 - [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
+- [Pipelined commands across slots failed while slots moved](bugs/slot-move-fails-pipelined-transactions.md)
 - [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
 - [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
 - [Slow disks at all sites gave `-NOQUORUM`](bugs/slow-disks-give-noquorum.md)

@@ -50,3 +50,4 @@ It is not in the product either. While a majority was unsaturated, only that maj
 Simulated refusals at the six healthy sites fell from 19,449 to 0 in four seeds. But `TestSiteReturnsAtPeakWithoutAffectingOtherSites` failed, with a vote after 15.4 s and 918 timeouts, for an unknown cause.
 It also showed why a starved node no longer becomes a learner: e80eb269 exempts every lagging non-voter from the speed check, and the node leaves the voters first.
 And the step delay misses a slowly growing lag: it kept resetting to about 30 ms while the lag rose from 150 to 900 ms.
+

@@ -10,3 +10,6 @@ Idle 32-core machine, three alternating runs of 482090b and f93b0aa4. scripts/be
 - new, same with --cart-share 0.1: 53019 5.23/13.8 0.485 (13) NOQUORUM 85087; 59910 1.431/2.29 0.413 (0) no errors, carts 1.574/2.43, others 1.424/2.28; 41476 6.88/22.1 0.509 (177) NOQUORUM 135899, UNKNOWN 1163
 - new, 7 nodes, one share: 1.144/1.39 0.248 (0); 1.141/1.39 0.211 (1); 1.152/1.40 0.266 (10); reads 133-136 ms
 - new, same with --max-clock-error 1ms: 1.157/1.42 0.248; 1.159/1.42 0.229; 1.153/1.41 0.209 (0 stolen); reads mean/p99 ms: order reads 6.6/40.4, 6.7/40.5, 6.4/39.6; show reads (mostly seats) 2.7/8.7, 2.8/8.8, 2.6/8.5; hottest show 5.5/37.7, 5.6/37.9, 5.3/36.8
+
+A tenth of carts more than halves the peak throughput. An attempt to fix that passed the node simulation and the ledger check, but left one of 55 mutations uncaught and had no second tester, so it is not in the product.
+Its code and its own journal entry are in commit 0f74655d, which 7fcd7a0a removes.
