@@ -70,18 +70,24 @@ func TestWriteTokens(t *testing.T) {
 	if *tokensPath == "" {
 		t.Skip("needs -write-tokens")
 	}
-	templates := slices.Concat(onetripTemplates, []string{"CHECK key EXISTS", "CHECK key EQ value", "CHECK key NE value", "CHECK key LE number"})
+	groups := listTemplateGroups()
+	groups[0] = slices.Concat(groups[0], []string{"CHECK key EXISTS", "CHECK key EQ value", "CHECK key NE value", "CHECK key LE number"})
 	random, database := newGenerator(1, 8), newDatabase(t)
 	database.options.TokenRetention = time.Hour
 	var writes []recordedWrite
-	for index := range 4000 {
+	const writesPerGroup = 1000
+	for index := range writesPerGroup * len(groups) {
+		templates := groups[index/writesPerGroup]
+		if random.hasSeveralSlots = index%4 == 3; index%writesPerGroup == 0 {
+			database.runLine("DEL {t}0 {t}1 {t}2 {t}3 {t}4 {t}5 {t}6 {t}7 t0 t1 t2 t3 t4 t5 t6 t7")
+		}
 		write := recordedWrite{Commands: [][][]byte{random.generateCommand(templates)}}
 		if index%2 == 0 {
 			write.Commands[0] = append(commandtest.SplitArguments(fmt.Sprint("ONCE token", index)), write.Commands[0]...)
 		} else {
 			write.Commands = slices.Concat(write.Commands, splitTransaction(fmt.Sprint("TOKEN {t} token", index)), random.generateTransaction(templates))
 		}
-		if write.Reply = database.runRecordedWrite(write); !strings.HasPrefix(write.Reply, "-") {
+		if write.Reply = database.runRecordedWrite(write); !strings.HasPrefix(write.Reply, "-") || strings.HasPrefix(write.Reply, "-CHECKFAILED") {
 			writes = append(writes, write)
 		}
 	}

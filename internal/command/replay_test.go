@@ -3,6 +3,7 @@ package command_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -29,11 +30,35 @@ var versionedTemplates = slices.Concat(onetripTemplates, slices.Repeat([]string{
 	"SET key 5 PX 900", "ONEXPIRE key key 3", "PEXPIRE key 500 GT", "PEXPIRE key 400 LT", "PTTL key",
 }, 6))
 
-// generateLog runs random commands and sweeps, under an interval that opens and closes.
+// scriptTemplates call commands, the clock and the random generator, and fail after a write.
+var scriptTemplates = []string{
+	"EVAL return(redis.call('INCRBY',KEYS[1],ARGV[1])) 1 key number",
+	"EVAL return{redis.call('APPEND',KEYS[1],ARGV[1]),redis.pcall('SADD',KEYS[2],ARGV[1])} 2 key key value",
+	"EVAL redis.call('SET',KEYS[1],table.concat(redis.call('TIME'),'.'))return(math.random(1000)) 1 key",
+	"EVAL redis.call('SET',KEYS[1],cjson.encode(ARGV))error(string.rep(ARGV[1],3)) 1 key value number",
+	"EVAL return(redis.call('RPUSH',KEYS[1]..'x',string.format('%q',ARGV[1]))) 1 key member",
+}
+
+// listTemplateGroups returns the templates of each type of value, in a fixed order.
+func listTemplateGroups() [][]string {
+	groups := [][]string{versionedTemplates, slices.Concat(versionedTemplates, slices.Repeat(scriptTemplates, 10)), streamTemplates}
+	for _, family := range slices.Sorted(maps.Keys(templatesByFamily)) {
+		groups = append(groups, slices.Concat(templatesByFamily[family], mixedTemplates, []string{"ONEXPIRE key key 3", "PEXPIRE key 900"}))
+	}
+	return groups
+}
+
+// generateLog runs random commands of each type and sweeps, under an interval that opens and closes.
 func generateLog(t *testing.T) (log []loggedProposal) {
-	random, database, search := newGenerator(1, 8), newDatabase(t), command.ElapsedSearch{}
+	const stepsPerGroup = 2000
+	random, database, search, groups := newGenerator(1, 8), newDatabase(t), command.ElapsedSearch{}, listTemplateGroups()
 	database.options.TokenRetention = 2 * time.Second
-	for step := range 4000 {
+	for step := range stepsPerGroup * len(groups) {
+		templates := groups[step/stepsPerGroup]
+		if step%(stepsPerGroup/2) == 0 {
+			database.runLine("DEL {t}0 {t}1 {t}2 {t}3 {t}4 {t}5 {t}6 {t}7 t0 t1 t2 t3 t4 t5 t6 t7")
+			random.hasSeveralSlots = step%stepsPerGroup != 0
+		}
 		database.now, database.nodeIndex = database.now.Add(time.Duration(random.IntN(80))*time.Millisecond), random.Uint64N(2)
 		if step%100 == 0 {
 			database.runScript([]string{"above 0s \n below 0s", "above 3s", "below 3s"}[random.IntN(3)])
@@ -43,18 +68,21 @@ func generateLog(t *testing.T) (log []loggedProposal) {
 			database.runCoordinatorSweep(&search)
 		case 1:
 			token := commandtest.SplitArguments(fmt.Sprint("TOKEN {t} ", step/20))
-			database.runTransaction(append(random.generateTransaction(versionedTemplates), token, commandtest.SplitArguments("CHECK {t}0 EXISTS")))
+			database.runTransaction(append(random.generateTransaction(templates), token, commandtest.SplitArguments("CHECK {t}0 EXISTS")))
 		case 2, 3:
-			database.runTransaction(random.generateTransaction(versionedTemplates))
+			database.runTransaction(random.generateTransaction(templates))
 		default:
-			database.runCommand(random.generateCommand(versionedTemplates))
+			database.runCommand(random.generateCommand(templates))
 		}
 		if step%50 == 49 {
 			database.sweepExpired()
+			database.sweepPages()
 			database.watchKey([]byte(random.pickKey()))
 			for _, p := range database.history[len(log):] {
 				log = append(log, loggedProposal{Position: p.position, Keys: p.keys, Payload: p.payload, Reply: p.reply})
 			}
+		}
+		if step%250 == 249 {
 			log[len(log)-1].Rows, log[len(log)-1].KeyCount = database.state.Clone().Rows, database.state.KeyCount
 		}
 	}
