@@ -8,9 +8,9 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
-// getClusterVersion returns the cluster version whose commands, rules and row formats apply. That of a proposal is in
+// GetClusterVersion returns the cluster version whose commands, rules and row formats apply. That of a proposal is in
 // its payload, so that every replica and every replay has the same.
-func (x *executor) getClusterVersion() formats.Cluster {
+func (x *executor) GetClusterVersion() formats.Cluster {
 	if x.isReading {
 		return version.GetActive()
 	}
@@ -19,7 +19,7 @@ func (x *executor) getClusterVersion() formats.Cluster {
 
 // lookupCommand is Lookup for a command that another one calls.
 func (x *executor) lookupCommand(name []byte) *registry.Spec {
-	return lookupInVersion(name, x.getClusterVersion())
+	return lookupInVersion(name, x.GetClusterVersion())
 }
 
 // checkMinClusterVersion returns an error unless a payload shows whether its cluster version has the command of spec.

@@ -124,7 +124,7 @@ func (x *executor) Call(arguments [][]byte) (reply []byte) {
 
 // prepareCall parses a copy of arguments, and loads the command's keys.
 func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction, err error) {
-	spec, err := findSpecInVersion(arguments, x.getClusterVersion())
+	spec, err := findSpecInVersion(arguments, x.GetClusterVersion())
 	if err == nil {
 		err = x.checkCallable(spec)
 	}

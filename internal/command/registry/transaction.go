@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -19,6 +20,8 @@ type Transaction interface {
 	// NameEvent sets the key event that the running command's later calls of SaveCollection report. It defaults to the
 	// command's name, and "" reports none.
 	NameEvent(name string)
+	// GetClusterVersion returns the cluster version of the running proposal. Each change of a result depends on it.
+	GetClusterVersion() formats.Cluster
 
 	Collections
 }

@@ -2,7 +2,7 @@ package formats
 
 // A binary supports its own cluster version and the one before.
 const (
-	MaxCluster Cluster = 1
+	MaxCluster Cluster = 2
 	MinCluster         = max(MaxCluster-1, FirstCluster)
 )
 
@@ -18,7 +18,7 @@ var (
 	FeedStream      = New("feed stream", 1, 1)
 
 	// Payload also selects the commands, the rules of execution and the row formats of a proposal.
-	Payload = New("payload", 3, 8)
+	Payload = New("payload", 3, 8, 9)
 
 	// The highest version of each kind of row. A restore refuses a higher one.
 	RecordRow  = New("record row", 1, 5)

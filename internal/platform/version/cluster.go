@@ -39,3 +39,9 @@ func Activate(stored formats.Cluster) {
 		activated.Store(uint32(stored))
 	}
 }
+
+// Override sets the result of GetActive for a test, and returns the function that restores it.
+func Override(clusterVersion formats.Cluster) (restore func()) {
+	previous := activated.Swap(uint32(clusterVersion))
+	return func() { activated.Store(previous) }
+}

@@ -7,7 +7,7 @@ import (
 
 // countRevision makes every modification of a string store the new row format.
 func (e *entry) countRevision() {
-	if e.executor.getClusterVersion() >= formats.MaxCluster {
+	if e.executor.GetClusterVersion() >= formats.MaxCluster {
 		e.Revision++
 	}
 }
