@@ -1,26 +1,25 @@
 package cli
 
 import (
-	"archive/zip"
-	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-var imagePath = flag.String("write-image", "", "create this archive of data directories; an existing file is never replaced")
+type imageRow struct{ writes, read, expected string }
 
 // imageScript holds, for each kind of stored row, the commands that write it, and a command and its reply that
 // prove it is there. An image has each under two prefixes: "flushed" in its stores, and "logged" in its logs.
-var imageScript = []struct{ writes, read, expected string }{
+var imageScript = []imageRow{
 	{"SET {%s}plain alice", "GET {%s}plain", "alice"},
 	{"SET {%s}deleted bob; DEL {%s}deleted", "EXISTS {%s}deleted", "0"},
 	{"INCRBY {%s}counter 40; INCRBY {%s}counter 2", "GET {%s}counter", "42"},
@@ -29,13 +28,43 @@ var imageScript = []struct{ writes, read, expected string }{
 	{"SET {%s}hold dave EXAT 7000000000; ONEXPIRE {%s}hold {%s}stock 3", "PEXPIRE {%s}hold 1; GET {%s}stock", "3"},
 }
 
-// replayScript has commands whose rows depend on the payload version, and the start of each last reply or error. In an image,
-// one site has their rows in its store. The others replay them, so verify compares two releases' results.
-var replayScript = []struct{ commands, expected string }{
-	{"MULTI; TOKEN {%s} failed EX 2000000000; CHECK {%s}absent EXISTS; INCR {%s}absent; EXEC", "CHECKFAILED"},
-	{"SET {%s}hold ann EXAT 7000000000; ONEXPIRE {%s}hold {%s}missing 3", "OK"},
-	{"SET {%s}ended 6; SET {%s}late bob; ONEXPIRE {%s}late {%s}ended 4; EXPIRE {%s}ended 0; EXPIRE {%s}late 0", "1"},
-	{"MULTI; SET {%s}expired 6 PX 1; SET {%s}later eve PX 2; ONEXPIRE {%s}later {%s}expired 4; EXEC", "[OK OK OK]"},
+// typedImageScript extends imageScript from the fourth release on. Its large collections have pages.
+var typedImageScript = []imageRow{
+	{"HSET {%s}hash a 1 b 2", "HMGET {%s}hash a b", "[1 2]"},
+	{"HSET {%s}largehash " + formatMembers("field%[1]d %[1]d"), "HMGET {%s}largehash field0 field999 field1999", "[0 999 1999]"},
+	{"SADD {%s}set " + formatMembers("member%d"), "MULTI; SCARD {%s}set; SISMEMBER {%s}set member1500; EXEC", "[2000 1]"},
+	{"ZADD {%s}ranks " + formatMembers("%[1]d member%[1]d"), "ZRANGE {%s}ranks 1200 1201", "[member1200 member1201]"},
+	{"RPUSH {%s}list " + formatMembers("job%d") + "; LPOP {%s}list 5", "LRANGE {%s}list 1993 -1", "[job1998 job1999]"},
+	{"SADD {%s}freed " + formatMembers("member%d") + "; DEL {%s}freed", "SCARD {%s}freed", "0"},
+	{"SADD {%s}old " + formatMembers("member%d") + "; RENAME {%s}old {%s}renamed", "SCARD {%s}renamed", "2000"},
+	{"SETBIT {%s}bitmap 800000 1", "BITPOS {%s}bitmap 1", "800000"},
+	{
+		"XADD {%s}stream 1-1 seat 12; XADD {%s}stream 2-1 seat 13; XGROUP CREATE {%s}stream mail 0; XREADGROUP GROUP mail ann COUNT 1 STREAMS {%s}stream >",
+		"MULTI; XRANGE {%s}stream - +; XPENDING {%s}stream mail; EXEC", "[[[1-1 [seat 12]] [2-1 [seat 13]]] [1 1-1 1-1 [[ann 1]]]]",
+	},
+	{"EVAL return(redis.call('SET',KEYS[1],cjson.encode(ARGV))) 1 {%s}scripted x", "GET {%s}scripted", `["x"]`},
+	{"MSET %s:first 1 %s:second 2", "MGET %s:first %s:second", "[1 2]"},
+}
+
+func formatMembers(format string) string {
+	var words []string
+	for index := range 2000 {
+		words = append(words, fmt.Sprintf(format, index))
+	}
+	return strings.Join(words, " ")
+}
+
+// isFromFirstThreeReleases reports whether the test of forEachArchive has an archive without a cluster version.
+func (d *deployment) isFromFirstThreeReleases() bool {
+	return slices.Contains([]string{"release-1.zip", "release-2.zip", "release-3.zip"}, filepath.Base(d.t.Name()))
+}
+
+// listImageRows returns the rows that the release of the test's archive has written.
+func (d *deployment) listImageRows() []imageRow {
+	if d.isFromFirstThreeReleases() {
+		return imageScript
+	}
+	return slices.Concat(imageScript, typedImageScript)
 }
 
 // runCommands sends commands that are separated by semicolons, and returns the last reply.
@@ -54,54 +83,12 @@ func runCommands(ctx context.Context, client *redis.Client, commands, prefix str
 	return fmt.Sprint(last.Val()), err
 }
 
-func TestWriteImage(t *testing.T) {
-	if *imagePath == "" {
-		t.Skip("needs -write-image")
-	}
-	d := startDeployment(t)
-	writeRows := func(prefix string) {
-		for _, row := range imageScript {
-			_, err := runCommands(t.Context(), d.connectClient(0), row.writes, prefix)
-			testutil.RequireNoError(d.t, err)
-		}
-	}
-	writeRows("flushed")
-	d.expectOutput(0, "every partition runs witness", "scheme", "set", "witness", "--address", d.getAdminAddress(0))
-	d.stopNodes(0, 1, 2)
-	d.startNodes(0, 1, 2)
-	d.waitUntilReady(0, 1, 2)
-	writeRows("logged")
-	for _, row := range replayScript {
-		reply, err := runCommands(t.Context(), d.connectClient(2), row.commands, "replayed")
-		if reply != row.expected && !redis.HasErrorPrefix(err, row.expected) {
-			t.Fatalf("%q returned %s and the error %v, expected %s", row.commands, reply, err, row.expected)
-		}
-	}
-	d.expectReply(2, "EXISTS {%s}later", "replayed", "0")
-	d.stopNodes(2)
-	for index, command := range d.processes[:2] {
-		testutil.RequireNoError(d.t, command.Process.Kill())
-		_ = command.Wait() // It reports the signal.
-		d.processes[index] = nil
-	}
-	image := t.TempDir()
-	for _, site := range siteNames {
-		testutil.RequireNoError(d.t, os.Rename(filepath.Join(d.directory, site), filepath.Join(image, site)))
-	}
-	var archive bytes.Buffer
-	writer := zip.NewWriter(&archive)
-	testutil.RequireNoError(d.t, writer.AddFS(os.DirFS(image)))
-	testutil.RequireNoError(d.t, writer.Close())
-	file, err := os.OpenFile(*imagePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	testutil.RequireNoError(d.t, err)
-	_, err = archive.WriteTo(file)
-	testutil.RequireNoError(d.t, err)
-	testutil.RequireNoError(d.t, file.Close())
-}
-
 // Each release that changes a disk format adds an image, and keeps the earlier ones.
 func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 	forEachArchive(t, "testdata/*.zip", func(d *deployment) {
+		for _, site := range siteNames { // That is the documented step for resuming with a copy.
+			testutil.RequireNoError(d.t, os.RemoveAll(filepath.Join(d.directory, site, "wal", "IDENTITY")))
+		}
 		// With one node missing, neither of the others can be repaired from its peers.
 		d.startNodes(0, 1)
 		for index := range 2 { // They are a bare majority without proofs.
@@ -109,7 +96,7 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		}
 		d.waitUntilReady(0, 1)
 		for _, prefix := range []string{"flushed", "logged"} {
-			for _, row := range imageScript {
+			for _, row := range d.listImageRows() {
 				d.expectReply(1, row.read, prefix, row.expected)
 			}
 		}
@@ -118,6 +105,14 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		d.expectOutput(0, "tokyo, milan, oregon", "verify", "--address", d.getAdminAddress(2))
 		d.expectOutput(0, `"policy": "witness"`, "status", "--json", "--address", d.getAdminAddress(2))
 		d.expectNothingQuarantined()
+		d.waitUntil(func(ctx context.Context) error {
+			_, err := d.getAdmin(0).FinalizeUpgrade(ctx)
+			return err
+		})
+		d.expectOutput(0, fmt.Sprint("Cluster version ", formats.MaxCluster), "upgrade", "status", "--address", d.getAdminAddress(0))
+		for _, row := range d.listImageRows() {
+			d.expectReply(2, row.read, "logged", row.expected)
+		}
 	})
 }
 
@@ -129,15 +124,19 @@ func TestExportOfEveryReleaseImportsWhole(t *testing.T) {
 	forEachArchive(t, "testdata/transfers/*.zip", func(d *deployment) { d.expectCopiedRows("import", "export.jsonl", false) })
 }
 
-// expectCopiedRows loads input, which has imageScript under the prefix "copied", into a new cluster.
+// expectCopiedRows loads input, which has the image's rows under the prefix "copied", into a new cluster. From the
+// fourth release on it also has them under "followed", which a backup has in its change log.
 func (d *deployment) expectCopiedRows(subcommand, input string, hasTokens bool) {
 	d.bootstrapCluster()
 	d.expectOutput(0, "", subcommand, "--input", input, "--address", d.getAdminAddress(0))
-	for _, row := range imageScript {
+	for _, row := range d.listImageRows() {
 		if strings.Contains(row.read, "TOKEN") && !hasTokens {
 			row.read, row.expected = "GET {%s}once", "1"
 		}
 		d.expectReply(1, row.read, "copied", row.expected)
+		if !d.isFromFirstThreeReleases() {
+			d.expectReply(1, row.read, "followed", row.expected)
+		}
 	}
 }
 
@@ -151,10 +150,7 @@ func forEachArchive(t *testing.T, pattern string, body func(*deployment)) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			d := newDeployment(t)
-			archive, err := zip.OpenReader(path)
-			testutil.RequireNoError(d.t, err)
-			defer func() { _ = archive.Close() }()
-			testutil.RequireNoError(d.t, os.CopyFS(d.directory, archive))
+			testutil.ExtractArchive(t, path, d.directory)
 			body(d)
 		})
 	}

@@ -25,7 +25,7 @@ func (d *deployment) readDataFiles(index int) map[string]string {
 }
 
 func TestNodeThatHasNotJoinedKeepsDataOfEveryRelease(t *testing.T) {
-	forEachArchive(t, "testdata/*.zip", func(d *deployment) {
+	forEachArchive(t, "testdata/release-[1-3].zip", func(d *deployment) {
 		expected := d.readDataFiles(0)
 		d.startNodes(0)
 		d.expectOutput(1, upgrade.ErrNotJoined.Error(), "status", "--address", d.getAdminAddress(0))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
@@ -82,7 +83,7 @@ func checkDebianPackage(t *testing.T, path string) {
 
 	cluster := clustertest.Start(t, localcluster.Options{Executable: executable})
 	node := cluster.GetFile().Nodes[0]
-	requireSubstrings(t, runProgram(t, root, executable, "status", "--address", node.AdminAddress), strings.TrimSuffix(description, "\n")+"; the cluster version is 1\n")
+	requireSubstrings(t, runProgram(t, root, executable, "status", "--address", node.AdminAddress), fmt.Sprintf("%s; the cluster version is %d\n", strings.TrimSuffix(description, "\n"), formats.MaxCluster))
 	client := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
 	defer func() { _ = client.Close() }()
 	requireSubstrings(t, client.Info(t.Context(), "server").String(), "onetrip_version:"+version.Release, "onetrip_commit:"+commit)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -37,18 +36,14 @@ func BuildNextExecutable(t testing.TB) string {
 	t.Helper()
 	testutil.SkipIfShort(t)
 	path := filepath.Join(t.TempDir(), executableName)
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", writeNextOverlay(t), "-o", path, mainPackage).CombinedOutput(); err != nil {
-		t.Fatalf("build the next version: %v\n%s", err, output)
-	}
+	runCommand(t, "go", "build", "-buildvcs=false", "-overlay", writeNextOverlay(t), "-o", path, mainPackage)
 	return path
 }
 
 // writeNextOverlay returns the path of the file for the flag -overlay of go.
 func writeNextOverlay(t testing.TB) string {
 	t.Helper()
-	modulePath, err := exec.Command("go", "env", "GOMOD").Output()
-	testutil.RequireNoError(t, err)
-	sourceDirectory, outputDirectory := filepath.Join(filepath.Dir(string(modulePath)), "internal"), t.TempDir()
+	sourceDirectory, outputDirectory := filepath.Join(getModuleDirectory(t), "internal"), t.TempDir()
 	addedDirectory, replacements := filepath.Join(sourceDirectory, "../test/testdata/next-version"), map[string]string{}
 	testutil.RequireNoError(t, fs.WalkDir(os.DirFS(addedDirectory), ".", func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".go" {
