@@ -14,6 +14,8 @@ const (
 	rowBytesPerRetainedByte = 3
 	// heapBytesPerRetainedByte bounds the log that is kept for any site by the partition's share of the heap.
 	heapBytesPerRetainedByte = 3
+	// heapBytesPerExchangeByte bounds ExchangeCacheBytes likewise. The four generations with inputs take an eighth of the share.
+	heapBytesPerExchangeByte = 32
 )
 
 // getHeapShare returns the partition's share of the node's heap limit.
@@ -22,8 +24,9 @@ func (o *Options) getHeapShare() int {
 	return limits.GetHeapLimit() / max((o.Cluster.PartitionCount+nodeCount-1)/nodeCount, 1)
 }
 
-// fitRetention adapts the bounds of the retained log to the partition's shares of the cache and of the heap.
+// fitRetention adapts the bounds of the retained log and inputs to the partition's shares of the cache and of the heap.
 func fitRetention(bounds *replica.Limits, cacheBytes, heapBytes int) {
+	bounds.ExchangeCacheBytes = min(bounds.ExchangeCacheBytes, heapBytes/heapBytesPerExchangeByte)
 	bounds.MaxRetainedBytes = min(bounds.MaxRetainedBytes, heapBytes/heapBytesPerRetainedByte)
 	bounds.RetainedBytes = max(bounds.RetainedBytes, cacheBytes/cacheBytesPerRetainedByte)
 	for bounds.GetConnectedRetentionBytes() > heapBytes/heapBytesPerRetainedByte {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -35,5 +36,14 @@ func TestRetentionGrowsWithRowsWithinHeapLimit(t *testing.T) {
 		if actual := computeRetainedBytes(bounds, c.rowBytes, c.heapBytes); actual != c.expected {
 			t.Errorf("%+v retains %d bytes", c, actual)
 		}
+	}
+}
+
+func TestExchangeCachesOfManyPartitionsFitSmallHeap(t *testing.T) {
+	const heapBytes, partitionCount, generationCount = 146 << 20, 16, 6
+	bounds := replica.NewLimits(time.Millisecond)
+	fitRetention(&bounds, 2<<20, heapBytes/partitionCount)
+	if byteCount := partitionCount * generationCount * bounds.ExchangeCacheBytes; byteCount == 0 || byteCount > heapBytes/4 {
+		t.Errorf("the caches may take %d bytes of a heap of %d, expected up to a quarter", byteCount, heapBytes)
 	}
 }

@@ -88,6 +88,8 @@ type Limits struct {
 	// MaxRetainedBytes bounds the log kept for a connected site from its need of a snapshot until it has caught up.
 	// Discarding that log only causes another snapshot, so this is as much as the memory allows.
 	MaxRetainedBytes int
+	// ExchangeCacheBytes bounds each of the two generations of the caches of offers, early answers and finished pieces.
+	ExchangeCacheBytes int
 }
 
 // NewLimits returns the limits for round trips of up to 600 ms.
@@ -108,6 +110,7 @@ func NewLimits(statusInterval time.Duration) Limits {
 		WindowBytes:        6 << 20,
 		RetainedBytes:      96 << 20,
 		MaxRetainedBytes:   96<<20 + maxConnectedExtraBytes,
+		ExchangeCacheBytes: 32 << 20,
 	}
 }
 

@@ -2,9 +2,6 @@ package replica
 
 import "time"
 
-// maxGenerationBytes bounds each generation of an expiringMap.
-const maxGenerationBytes = 32 << 20
-
 // expiringMap is a cache that keeps an entry for one or two generations. The zero value is empty.
 type expiringMap[K comparable, V any] struct {
 	current, previous map[K]V
@@ -19,8 +16,8 @@ func (m *expiringMap[K, V]) findValue(key K) V {
 	return m.previous[key]
 }
 
-// putValue takes the size of the data to which value refers.
-func (m *expiringMap[K, V]) putValue(key K, value V, size int) {
+// putValue takes the size of the data to which value refers. A generation ends once it exceeds maxGenerationBytes.
+func (m *expiringMap[K, V]) putValue(key K, value V, size, maxGenerationBytes int) {
 	const entryOverheadBytes = 256
 	if m.currentBytes > maxGenerationBytes {
 		m.startGeneration()

@@ -69,11 +69,11 @@ type negotiationTable struct {
 	lastOfferTime      order.Timestamp
 }
 
-func (t *negotiationTable) findOrAddNegotiation(id uint64) *negotiation {
+func (t *negotiationTable) findOrAddNegotiation(id uint64, cacheBytes int) *negotiation {
 	n := cmp.Or(t.submitted[id], t.unsubmitted.findValue(id))
 	if n == nil {
 		n = &negotiation{}
-		t.unsubmitted.putValue(id, n, 0)
+		t.unsubmitted.putValue(id, n, 0, cacheBytes)
 	}
 	return n
 }
@@ -238,7 +238,7 @@ func (r *Replica) repeatOffers() {
 
 func (r *Replica) receiveOffer(id uint64, received offer) {
 	t := &r.transactions.negotiations
-	n := t.findOrAddNegotiation(id)
+	n := t.findOrAddNegotiation(id, r.limits.ExchangeCacheBytes)
 	switch n.recordOffer(received); {
 	case received.round <= n.round:
 		r.scheduleIfAgreed(n)
@@ -254,7 +254,7 @@ func (r *Replica) receiveOffer(id uint64, received offer) {
 }
 
 func (r *Replica) receiveRefusal(id uint64, outcome Outcome) {
-	n := r.transactions.negotiations.findOrAddNegotiation(id)
+	n := r.transactions.negotiations.findOrAddNegotiation(id, r.limits.ExchangeCacheBytes)
 	if n.refusal = outcome; n.state == stateOffered || n.state == stateScheduled {
 		n.refuseRequest(outcome)
 	}

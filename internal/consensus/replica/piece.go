@@ -113,7 +113,7 @@ func (r *Replica) applyAnswer(received *answer) {
 		c.recordAnswer(received)
 		r.resumePiece(c)
 	} else if t.finished.findValue(received.attempt) == nil {
-		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input))
+		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input), r.limits.ExchangeCacheBytes)
 	}
 }
 
@@ -211,5 +211,5 @@ func (r *Replica) finishPiece(p *proposal) {
 	for _, input := range c.inputs {
 		size += len(input)
 	}
-	t.finished.putValue(c.attempt, c, size)
+	t.finished.putValue(c.attempt, c, size, r.limits.ExchangeCacheBytes)
 }

@@ -92,6 +92,7 @@ func (r *run) loadIndex() error {
 		return fmt.Errorf("%w: %s: %w", ErrCorrupted, f.path, err)
 	}
 	r.fenceKeys, r.lastKey = bytes.Clone(r.fenceKeys), bytes.Clone(r.lastKey)
+	r.publishFilter()
 	return nil
 }
 

@@ -130,6 +130,7 @@ func (w *FileWriter) finishFile() error {
 	r.serializeFields(encoder)
 	w.buffer = encoder.GetBytes()
 	r.file.trailer = w.finishBlock()
+	r.publishFilter()
 	w.finished, w.run = append(w.finished, r), nil
 	return errors.Join(w.writeBuffer(len(w.buffer)), w.output.Sync(), w.output.Close())
 }

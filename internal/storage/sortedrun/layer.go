@@ -94,10 +94,24 @@ func MeasureLayers(layers ...*Layer) (sizes Sizes) {
 		for _, r := range l.runs {
 			sizes.FileBytes += r.file.trailer.getEnd()
 			sizes.GarbageBytes += int64(r.garbageBytes)
-			sizes.IndexBytes += int64(r.countIndexBytes())
+			sizes.IndexBytes += int64(r.countIndexBytes() + r.getFilter().getSize())
 		}
 	}
 	return sizes
+}
+
+// LimitFilters frees the filters of layers in files, in their order, until their IndexBytes are at most limitBytes or none remains.
+func LimitFilters(layers []*Layer, limitBytes int64) {
+	excessBytes := MeasureLayers(layers...).IndexBytes - limitBytes
+	for _, l := range layers {
+		for _, r := range l.runs {
+			if excessBytes <= 0 {
+				return
+			}
+			excessBytes -= int64(r.getFilter().getSize())
+			r.liveFilter.Store(nil)
+		}
+	}
 }
 
 // LayerDescriptor identifies a layer in files, and their content.

@@ -34,7 +34,7 @@ func (r *Reader) FindRow(key []byte) (row Row, isFound bool, err error) {
 		if l.filter.excludesHash(memoryHash, memoryBits) || bytes.Compare(key, l.from) < 0 {
 			continue
 		}
-		if runs := l.skipRunsBelow(key); len(runs) > 0 && !runs[0].filter.excludesHash(hash, bits) {
+		if runs := l.skipRunsBelow(key); len(runs) > 0 && !runs[0].getFilter().excludesHash(hash, bits) {
 			if isFound, err = r.searchLayer(index, runs, key, &row); isFound || err != nil {
 				break
 			}

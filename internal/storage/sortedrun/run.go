@@ -73,17 +73,32 @@ func (x *runIndex) findBlock(key []byte) int {
 }
 
 func (x *runIndex) countIndexBytes() int {
-	return len(x.fences)*int(unsafe.Sizeof(fence{})) + len(x.fenceKeys) + x.filter.getSize()
+	return len(x.fences)*int(unsafe.Sizeof(fence{})) + len(x.fenceKeys)
 }
 
 // run is an immutable sequence of blocks, either in file or in chunks.
 type run struct {
 	runIndex
-	file   *rowFile
-	chunks [][]byte
-	pool   *ChunkPool
+	// liveFilter replaces the filter of runIndex once a file is complete. LimitFilters clears it.
+	liveFilter atomic.Pointer[keyFilter]
+	file       *rowFile
+	chunks     [][]byte
+	pool       *ChunkPool
 	// layerCount counts the layers that have the run. The last one frees it.
 	layerCount atomic.Int32
+}
+
+func (r *run) publishFilter() {
+	r.liveFilter.Store(new(r.filter))
+	r.filter = nil
+}
+
+// getFilter returns an empty filter, which matches every key, if the run has none.
+func (r *run) getFilter() keyFilter {
+	if filter := r.liveFilter.Load(); filter != nil {
+		return *filter
+	}
+	return nil
 }
 
 func (r *run) releaseReference() {

@@ -18,6 +18,9 @@ const maxQueuedFills = 4
 // maxFillBytes bounds the values that one GetMany caches.
 const maxFillBytes = 8 << 20
 
+// minFileIndexBytes is the memory of fences and filters below which no filter is freed, however small the cache is.
+const minFileIndexBytes = 16 << 10
+
 // tableFill holds rows that were read from disk after the store had these counts.
 type tableFill struct {
 	clearCount uint64
@@ -70,7 +73,9 @@ func (s *fileStore) updateTableLimit() {
 
 // chargeFileIndexes follows a change of the layers in files.
 func (s *fileStore) chargeFileIndexes(g *generation) {
-	if size := sortedrun.MeasureLayers(g.getView().getFileLayers()...).IndexBytes; s.fileIndexBytes.Swap(size) != size {
+	layers := g.getView().getFileLayers()
+	sortedrun.LimitFilters(layers, max(s.options.Cache.getTableLimit()/2, minFileIndexBytes)) // The fingerprints may take the other half.
+	if size := sortedrun.MeasureLayers(layers...).IndexBytes; s.fileIndexBytes.Swap(size) != size {
 		s.updateTableLimit()
 	}
 }

@@ -92,12 +92,12 @@ func (t *Table) extendSegment(end int64, batch *segmentBatch) *segment {
 	return s
 }
 
-// addRun adds r, whose keys have these hashes, to its segment and, by insertHashes, to the index.
+// addRun adds r, whose keys have these hashes, to its segment's open group and, by insertHashes, to the index.
 func (t *Table) addRun(r *run, hashes []uint64, insertHashes func([]uint64, groupNumber)) error {
 	t.mutex.Lock()
 	g := r.segment.getOpenGroup()
 	if g == nil {
-		g = &group{number: groupNumber(len(t.groups)), isFrozen: r.data == nil}
+		g = &group{number: groupNumber(len(t.groups))}
 		if freeCount := len(t.freeNumbers); freeCount > 0 {
 			g.number, t.freeNumbers = t.freeNumbers[freeCount-1], t.freeNumbers[:freeCount-1]
 		} else {
@@ -105,10 +105,12 @@ func (t *Table) addRun(r *run, hashes []uint64, insertHashes func([]uint64, grou
 		}
 		t.groups[g.number], r.segment.groups = g, append(r.segment.groups, g)
 	}
-	g.runs, g.memoryBytes = append(g.runs, r), g.memoryBytes+len(r.data)
+	if g.runs = append(g.runs, r); r.data != nil {
+		g.memoryRunCount, g.memoryBytes = g.memoryRunCount+1, g.memoryBytes+len(r.data)
+	}
 	t.mutex.Unlock()
 	if g.number > groupMask {
-		return fmt.Errorf("the token table has reached its limit of %d runs", groupMask)
+		return fmt.Errorf("the token table has reached its limit of %d groups of runs", groupMask)
 	}
 	insertHashes(hashes, g.number)
 	return nil

@@ -121,6 +121,9 @@ func (t *Table) loadRuns(memoryRuns []*run, indexLimitBytes int64) error {
 		if err != nil {
 			return err
 		}
+		if g := r.segment.getOpenGroup(); g != nil && r.data == nil {
+			g.isFrozen = len(g.runs) == maxFileRunsPerGroup || g.getStoredSize()+r.getStoredSize() > fullGroupBytes
+		}
 		return errors.Join(t.addRun(r, hashes, load.addHashes), t.LimitIndex(indexLimitBytes))
 	}
 	for _, s := range t.segments {
@@ -132,6 +135,10 @@ func (t *Table) loadRuns(memoryRuns []*run, indexLimitBytes int64) error {
 			end = r.fileOffset
 		}
 		slices.Reverse(s.groups)
+		for index, g := range s.groups {
+			slices.Reverse(g.runs)
+			g.isFrozen = index < len(s.groups)-1 || g.getStoredSize() >= fullGroupBytes
+		}
 	}
 	for _, r := range memoryRuns {
 		if err := loadRun(r, uint64(len(r.data))); err != nil {

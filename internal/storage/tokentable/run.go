@@ -25,7 +25,8 @@ type run struct {
 	segment *segment
 	// sequence orders the runs of a segment. The last record of a key overrides the others.
 	sequence uint64
-	// fences has the first key of each block, and then the last key and the end of the last block.
+	// fences has the first key of each block, and then the last key and the end of the last block. The bytes before
+	// the first block are the runs that this one replaces.
 	fences []fence
 	// data is the encoding of a run in memory. If it is nil, the encoding is at fileOffset in the segment's file.
 	data       []byte
@@ -68,7 +69,9 @@ type runBuilder struct {
 	trailer
 	data        []byte
 	blockOffset int
-	lastPrefix  keyPrefix
+	// replacedSize is added to the offset of each fence.
+	replacedSize uint64
+	lastPrefix   keyPrefix
 }
 
 func (b *runBuilder) addRecord(key, value []byte) {
@@ -77,7 +80,7 @@ func (b *runBuilder) addRecord(key, value []byte) {
 		b.finishBlock()
 	}
 	if b.lastPrefix = getPrefix(key); len(b.data) == b.blockOffset {
-		b.fences = append(b.fences, fence{b.lastPrefix, uint64(b.blockOffset)})
+		b.fences = append(b.fences, fence{b.lastPrefix, b.replacedSize + uint64(b.blockOffset)})
 	}
 	b.hashes = append(b.hashes, xxhash.Sum64(key))
 	b.data = append(binary.AppendUvarint(b.data, uint64(len(key))), key...)
@@ -93,7 +96,7 @@ func (b *runBuilder) finishBlock() {
 func (b *runBuilder) finishRun() {
 	b.finishBlock()
 	trailerOffset := len(b.data)
-	b.fences = append(b.fences, fence{b.lastPrefix, uint64(trailerOffset)})
+	b.fences = append(b.fences, fence{b.lastPrefix, b.replacedSize + uint64(trailerOffset)})
 	encoder := codec.NewEncoder(b.data)
 	b.serializeFields(encoder)
 	b.data = encoder.GetBytes()
@@ -158,6 +161,9 @@ func (r *run) loadTrailer(end uint64, buffer *[]byte) (hashes []uint64, err erro
 	r.fileOffset = start - r.fences[r.getBlockCount()].offset
 	return loaded.hashes, nil
 }
+
+// getStoredSize returns the size of the blocks.
+func (r *run) getStoredSize() uint64 { return r.fences[r.getBlockCount()].offset - r.fences[0].offset }
 
 func (r *run) getBlockCount() int { return len(r.fences) - 1 }
 

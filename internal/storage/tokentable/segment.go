@@ -32,14 +32,21 @@ type segment struct {
 	readerCount atomic.Int64
 }
 
-// group is the runs of a segment that the index does not tell apart: one in the file, or those in memory that a
-// spill merges into one.
+// group is consecutive runs of a segment that the index does not tell apart: some in the file, and then some in memory.
 type group struct {
 	number groupNumber
 	runs   []*run // oldest first; its elements never change
-	// isFrozen is set once a spill has selected the group. It then takes no further run.
-	isFrozen    bool
-	memoryBytes int
+	// isFrozen is set once the group is full. It then takes no further run.
+	isFrozen bool
+	// memoryRunCount and memoryBytes measure the last runs, which no spill has selected.
+	memoryRunCount, memoryBytes int
+}
+
+func (g *group) getStoredSize() (byteCount uint64) {
+	for _, r := range g.runs {
+		byteCount += r.getStoredSize()
+	}
+	return byteCount
 }
 
 // computeSegmentEnd returns the last deadline of the segment that holds a token.

@@ -12,16 +12,41 @@ const (
 	minUnspilledBytes, maxUnspilledBytes = 6 << 20, 24 << 20
 	// runOverhead is added to the size of a run in memory. It also bounds their count, and so the time of a lookup.
 	runOverhead = 4 << 10
+	// A group takes runs until it has fullGroupBytes, and has at most maxFileRunsPerGroup in the file. So the memory for
+	// groups, runs and scans follows the size of the files, however small the spills of a segment are.
+	fullGroupBytes, maxFileRunsPerGroup = 4 << 20, 16
 )
 
 // Spill moves runs from memory to the files. At most one may be in progress.
 type Spill struct {
 	table  *Table
-	groups []*group
-	merged []*run // parallel to groups
+	merges []groupMerge
 }
 
-func (g *group) getSize() int { return g.memoryBytes + runOverhead*len(g.runs) }
+// groupMerge replaces inputs, which are the runs of group from startIndex on when the spill starts, by output.
+type groupMerge struct {
+	group      *group
+	startIndex int
+	inputs     []*run
+	output     *run
+}
+
+func (g *group) getSize() int { return g.memoryBytes + runOverhead*g.memoryRunCount }
+
+// startMerge selects the runs in memory. If the group has no room for another run in the file, it also selects the
+// last of those, and each earlier one that is no larger than the selection.
+func (g *group) startMerge() groupMerge {
+	startIndex := len(g.runs) - g.memoryRunCount
+	if startIndex == maxFileRunsPerGroup {
+		selectedBytes := uint64(g.memoryBytes)
+		for startIndex == maxFileRunsPerGroup || startIndex > 0 && g.runs[startIndex-1].getStoredSize() <= selectedBytes {
+			startIndex--
+			selectedBytes += g.runs[startIndex].getStoredSize()
+		}
+	}
+	g.isFrozen, g.memoryRunCount, g.memoryBytes = g.getStoredSize() >= fullGroupBytes, 0, 0
+	return groupMerge{group: g, startIndex: startIndex, inputs: g.runs[startIndex:]}
+}
 
 func (t *Table) listOpenGroups() (groups []*group, byteCount int) {
 	t.mutex.RLock()
@@ -46,21 +71,31 @@ func (t *Table) StartSpill() *Spill {
 	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(b.getSize(), a.getSize()) })
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	selectedCount := 0
-	for ; byteCount >= minSpillBytes; selectedCount++ {
-		groups[selectedCount].isFrozen = true
-		byteCount -= groups[selectedCount].getSize()
+	spill := &Spill{table: t}
+	for index := 0; byteCount >= minSpillBytes; index++ {
+		byteCount -= groups[index].getSize()
+		spill.merges = append(spill.merges, groups[index].startMerge())
 	}
-	return &Spill{table: t, groups: groups[:selectedCount]}
+	return spill
 }
 
 // WriteFiles appends one run for each selected group to its file, durably. The table may change meanwhile.
 func (s *Spill) WriteFiles() error {
 	var builder runBuilder
-	for _, g := range s.groups {
+	for index := range s.merges {
+		m := &s.merges[index]
+		target := m.inputs[0].segment
+		fileOffset := target.fileSize
+		if m.inputs[0].data == nil {
+			fileOffset = m.inputs[0].fileOffset
+		}
 		builder.clearBuilder()
-		builder.data = slices.Grow(builder.data, g.memoryBytes)
-		err := mergeRuns(g.runs, nil, nil, func(key, value []byte) bool {
+		inputBytes := 0
+		for _, r := range m.inputs {
+			inputBytes += max(len(r.data), int(r.getStoredSize()))
+		}
+		builder.data, builder.replacedSize = slices.Grow(builder.data, inputBytes), target.fileSize-fileOffset
+		err := mergeRuns(m.inputs, nil, nil, func(key, value []byte) bool {
 			builder.addRecord(key, value)
 			return true
 		})
@@ -68,12 +103,11 @@ func (s *Spill) WriteFiles() error {
 			return err
 		}
 		builder.finishRun()
-		target := g.runs[0].segment
 		if err := target.appendToFile(builder.data); err != nil {
 			return err
 		}
 		end := target.fileSize + uint64(len(builder.data))
-		s.merged = append(s.merged, &run{segment: target, sequence: end, fences: slices.Clone(builder.fences), fileOffset: target.fileSize})
+		m.output = &run{segment: target, sequence: end, fences: slices.Clone(builder.fences), fileOffset: fileOffset}
 	}
 	return nil
 }
@@ -82,16 +116,16 @@ func (s *Spill) WriteFiles() error {
 func (s *Spill) Commit() (manifest []Write) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	for index, g := range s.groups {
-		merged, target := s.merged[index], g.runs[0].segment
-		if target.fileSize = merged.sequence; s.table.segments[target.end] != target {
+	for _, m := range s.merges {
+		g, target := m.group, m.output.segment
+		if target.fileSize = m.output.sequence; s.table.segments[target.end] != target {
 			continue // It was dropped meanwhile.
 		}
 		manifest = append(manifest, target.buildWrite())
-		for _, r := range g.runs {
+		for _, r := range m.inputs {
 			manifest = r.appendChunkWrites(manifest, true)
 		}
-		g.runs, g.memoryBytes = []*run{merged}, 0
+		g.runs = slices.Concat(g.runs[:m.startIndex], []*run{m.output}, g.runs[m.startIndex+len(m.inputs):])
 	}
 	return manifest
 }

@@ -1,7 +1,7 @@
 // Package tokentable stores a partition's rows of kind rowformat.RowCompactToken.
 //
 // A token is written once, is rarely read, and expires at about the same time as its neighbours. The table
-// therefore appends sorted runs to one file for each range of deadlines, never compacts them, and deletes whole
+// therefore appends sorted runs to one file for each range of deadlines, merges only small runs, and deletes whole
 // files. An index of fingerprints answers the lookup of an absent token from memory, or with one read once it exceeds its limit.
 //
 // The table has no log. Each change returns writes to its manifest, which includes the runs that are in no file

@@ -25,18 +25,19 @@ const retentionSeconds = 3600
 
 // workload writes rate tokens in each simulated second, flushes every 4 s and drops tokens after an hour.
 type workload struct {
-	t         testing.TB
-	table     *Table
-	directory string
-	manifest  *commandtest.State
-	rate      int
-	second    int
+	t          testing.TB
+	table      *Table
+	fileSystem vfs.FS
+	directory  string
+	manifest   *commandtest.State
+	rate       int
+	second     int
 	// tableTime is the CPU time of the process during the table's methods.
 	tableTime time.Duration
 }
 
 func newWorkload(t testing.TB, rate int) *workload {
-	w := &workload{t: t, directory: t.TempDir(), manifest: commandtest.NewState(), rate: rate}
+	w := &workload{t: t, fileSystem: vfs.Default, directory: t.TempDir(), manifest: commandtest.NewState(), rate: rate}
 	w.table = New(vfs.Default, w.directory)
 	t.Cleanup(func() { w.table.Close() })
 	return w
@@ -91,7 +92,7 @@ func (w *workload) runSecond() {
 func (w *workload) reopenTable() {
 	w.table.Close()
 	var err error
-	w.table, err = Open(vfs.Default, w.directory, math.MaxInt64, func(from, to []byte, visit func(key, value []byte) bool) error {
+	w.table, err = Open(w.fileSystem, w.directory, math.MaxInt64, func(from, to []byte, visit func(key, value []byte) bool) error {
 		w.manifest.Scan(from, to, visit)
 		return nil
 	})
