@@ -181,6 +181,7 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 			s.t.Errorf("%v, expected 60", balance)
 		}
 	},
+	"a duplicate of a refused payment pays nothing": checkDuplicateOfRefusedPayment,
 	"a show is sold out only without unsold seats": func(ctx context.Context, s testShow) {
 		s.requireResult(s.ConfirmHold(ctx, s.placeHold(time.Hour, nil, "ann", 0, 1, 2, 3, 4, 5)), nil)
 		s.placeHold(time.Hour, booking.ErrTooFewUnsold, "bob", 6, 7, 8)

@@ -2,6 +2,7 @@ package booking
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,7 +38,7 @@ func (c Cart) PlaceHolds(ctx context.Context, duration time.Duration) error {
 }
 
 // ConfirmHolds takes price from the counter at walletKey and sells all seats of the cart, or does neither. A repeat pays nothing.
-// Confirm no hold of the cart in another way.
+// After ErrUnknown that call may still pay, until the cart is sold or one of its holds ends. Confirm no hold of the cart in another way.
 func (c Cart) ConfirmHolds(ctx context.Context, walletKey string, price int) error {
 	if err := c.validateItems(); err != nil {
 		return err
@@ -49,6 +50,7 @@ func (c Cart) ConfirmHolds(ctx context.Context, walletKey string, price int) err
 	}
 	t.addCheck(ErrLowBalance, key(walletKey), "GE", price)
 	t.addCommand("DECRBY", key(walletKey), price)
+	t.addCommand("TOKEN", key(walletKey), rand.Text()) // Otherwise a delayed duplicate could pay after ErrLowBalance.
 	if err := t.executeWithRetries(ctx, c[0].Show.Client); !errors.Is(err, ErrConfirmed) {
 		return err
 	}

@@ -90,13 +90,17 @@ func checkBestAvailable(t *testing.T, clients []*redis.Client, script string) {
 func checkWaitingRoom(t *testing.T, clients []*redis.Client, joinScript, admitScript string) {
 	for index, rank := range []int{0, 1, 2, 3, 1} {
 		expectReply(t, clients[index%len(clients)], fmt.Sprint(rank),
-			"EVAL", joinScript, 3, "{s7}:queue", "{s7}:last_seen", "{s7}:sequence", fmt.Sprint("visitor", rank))
+			"EVAL", joinScript, 4, "{s7}:queue", "{s7}:last_seen", "{s7}:sequence", "{s7}:admitted", fmt.Sprint("visitor", rank))
 	}
 	expectReply(t, clients[0], "0", "ZADD", "{s7}:last_seen", 1, "visitor1")
 	for _, client := range clients {
-		expectReply(t, client, "[visitor0 visitor2]", "EVAL", admitScript, 2, "{s7}:queue", "{s7}:last_seen", "admission", 3, 3600)
+		expectReply(t, client, "[visitor0 visitor2]", "EVAL", admitScript, 3, "{s7}:queue", "{s7}:last_seen", "{s7}:admitted", "admission", 3, 3600)
 		expectReply(t, client, "0", "ZRANK", "{s7}:queue", "visitor3")
 	}
+	for visitor, expected := range map[string]string{"visitor0": "-1", "visitor1": "1"} {
+		expectReply(t, clients[0], expected, "EVAL", joinScript, 4, "{s7}:queue", "{s7}:last_seen", "{s7}:sequence", "{s7}:admitted", visitor)
+	}
+	expectReply(t, clients[0], "[visitor3 visitor1]", "EVAL", admitScript, 3, "{s7}:queue", "{s7}:last_seen", "{s7}:admitted", "second", 10, 3600)
 }
 
 // checkBlockedPops doubles the nodes and partitions while clients are blocked, so that many keys leave their clients' nodes.
