@@ -23,8 +23,8 @@ func (t *Table) reclaimSegments() {
 	lastSequence := t.arena.openedCount
 	t.admitReaders()
 	for {
-		// The index and the fingerprints never shrink, so the segments keep half of a lowered limit.
-		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/2, int64(liveToDeadRatio)
+		// The index and the fingerprints never shrink, so the segments keep a quarter of a lowered limit.
+		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/4, int64(liveToDeadRatio)
 		if isAtLimit && t.arena.hasEvictedSegment {
 			ratio = liveToDeadRatioAtLimit
 		} else if isAtLimit {

@@ -68,13 +68,13 @@ func (s *fileStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	limit := s.options.Cache.getTableLimit()
-	s.table.SetLimit(max(limit-s.countIndexBytes(), limit/4), limit/2)
+	s.table.SetLimit(max(limit-s.countIndexBytes(), limit/4), max(limit-s.fileIndexBytes.Load(), limit/4)/2)
 }
 
 // chargeFileIndexes follows a change of the layers in files.
 func (s *fileStore) chargeFileIndexes(g *generation) {
 	layers := g.getView().getFileLayers()
-	sortedrun.LimitFilters(layers, max(s.options.Cache.getTableLimit()/2, minFileIndexBytes)) // The fingerprints may take the other half.
+	sortedrun.LimitFilters(layers, max(s.options.Cache.getTableLimit()/2, minFileIndexBytes))
 	if size := sortedrun.MeasureLayers(layers...).IndexBytes; s.fileIndexBytes.Swap(size) != size {
 		s.updateTableLimit()
 	}
