@@ -116,13 +116,22 @@ func appendSlotKeys(keys []order.KeyHash, slots []uint16) []order.KeyHash {
 	return keys
 }
 
-// ListSlots returns the distinct slots of the client keys of payload. It returns nil for a payload that is malformed,
-// or writes rows as such.
+// ListSlots returns the distinct slots of the client keys of payload, or of the rows that it writes as such, in ascending order.
+// It returns nil for a payload that is malformed.
 func ListSlots(payload []byte) (slots []uint16) {
 	x := executorPool.Get().(*executor)
 	defer x.returnToPool()
-	if x.program = &x.decoded; x.program.decodeParts(payload, false) != nil || x.program.step != nil || x.program.isSingle(registry.OpcodeWriteRows) {
+	if x.program = &x.decoded; x.program.decodeParts(payload, false) != nil {
 		return nil
 	}
-	return x.program.listSlots()
+	if !x.program.isSingle(registry.OpcodeWriteRows) {
+		return x.program.listSlots()
+	}
+	for row := range slices.Chunk(x.program.instructions[0].Words, 2) {
+		if len(row[0]) >= rowformat.SlotPrefixBytes { // Execute reports any other.
+			slots = append(slots, rowformat.DecodeSlot(row[0]))
+		}
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }

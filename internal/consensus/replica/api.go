@@ -26,7 +26,7 @@ type StateMachine interface {
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9). It must not retain keys.
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
-	// ListSlots returns the distinct hash slots of the keys of a payload. A proposal without any is ordered as if it had all.
+	// ListSlots returns the distinct hash slots in which a payload accesses keys or their pages.
 	// It is called only once a request or proposal is or may become slot-wide, and may be called during RunBatch.
 	ListSlots(payload []byte) []uint16
 	// GetChangeCount returns a value that differs after each call of Execute that changed the state.

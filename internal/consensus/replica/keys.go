@@ -131,6 +131,7 @@ func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 
 func (t *keyTable) rebuildOwners(bucketCount int) {
 	t.owners.buckets, t.owners.firstNumber = make([]ownerBucket, bucketCount), 1
+	t.slots.clearUnjoined()
 	for state := range t.states.All() {
 		t.owners.getBucket(state.hash).stateCount++
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,90 +10,98 @@ import (
 // This file orders slot-wide proposals against the other proposals and the reads of their slots (rule 20). While a
 // slot-wide proposal is pending, every pending proposal of its slot is in the queue of the slot key.
 
-// anySlot is the proposal.slotNumber of a proposal that is not confined to one slot.
-const anySlot = math.MaxUint16
+// minPrunedCount is the number of elements of slotQueues.unjoined below which resolved ones are kept.
+const minPrunedCount = 4096
 
 // slotQueues is the part of a keyTable for slot keys.
 type slotQueues struct {
 	listSlots func(payload []byte) []uint16
-	// activeKeys has the slot keys of the pending proposals, in ascending order and with duplicates.
-	activeKeys     []order.KeyHash
-	contendedUntil time.Duration // of all keys
+	// activeKeys counts the pending proposals by their slot keys.
+	activeKeys map[order.KeyHash]int
+	// unjoined has, for each slot key that is not active, the arrivals before nextNumber that must join its queue once it is.
+	// Some may be resolved. Each payload is thus decoded once, and only if a slot-wide proposal is pending with it.
+	unjoined   map[order.KeyHash][]arrivalNumber
+	nextNumber arrivalNumber
+	// unjoinedCount is the number of those elements, and keptCount its value after the last pruneUnjoined.
+	unjoinedCount, keptCount int
+	contendedUntil           time.Duration // of all keys
 }
 
 func isSlotWide(keys []order.KeyHash) bool { return len(order.SelectSlotKeys(keys)) > 0 }
 
-func (s *slotQueues) isActive(slotKey order.KeyHash) bool {
-	_, isFound := slices.BinarySearch(s.activeKeys, slotKey)
-	return isFound
-}
+func (s *slotQueues) isActive(slotKey order.KeyHash) bool { return s.activeKeys[slotKey] > 0 }
 
 func (s *slotQueues) removeActiveKeys(p *proposal) {
 	for _, slotKey := range order.SelectSlotKeys(p.keys) {
-		index, _ := slices.BinarySearch(s.activeKeys, slotKey)
-		s.activeKeys = slices.Delete(s.activeKeys, index, index+1)
-	}
-}
-
-// getSlotKey returns the slot key of the only slot of p, if it has exactly one.
-func (s *slotQueues) getSlotKey(p *proposal) (slotKey order.KeyHash, hasOneSlot bool) {
-	if p.slotNumber == 0 {
-		p.slotNumber = anySlot
-		if slots := s.listSlots(p.getCommand()); len(slots) == 1 {
-			p.slotNumber = slots[0] + 1
+		if s.activeKeys[slotKey]--; !s.isActive(slotKey) {
+			delete(s.activeKeys, slotKey)
 		}
 	}
-	return order.GetSlotKey(p.slotNumber - 1), p.slotNumber != anySlot
 }
 
-// mayAccessSlot is for a proposal that is not confined to one slot. A global one is ordered by rule 17 instead.
-func (s *slotQueues) mayAccessSlot(p *proposal, slotKey order.KeyHash) bool {
-	slots := s.listSlots(p.getCommand())
-	if len(slots) == 0 {
-		return !p.isCollection && !slices.Equal(p.keys, []order.KeyHash{order.GlobalKey})
+// clearUnjoined must follow a change of the arrival numbers.
+func (s *slotQueues) clearUnjoined() {
+	s.unjoined, s.nextNumber, s.unjoinedCount, s.keptCount = nil, 0, 0, 0
+}
+
+// pruneUnjoined removes the resolved arrivals once the elements have doubled.
+func (s *slotQueues) pruneUnjoined(owners *ownerTable) {
+	if s.unjoinedCount < 2*s.keptCount+minPrunedCount {
+		return
 	}
-	return slices.ContainsFunc(slots, func(slot uint16) bool { return order.GetSlotKey(slot) == slotKey })
+	s.keptCount = 0
+	for slotKey, numbers := range s.unjoined {
+		numbers = slices.DeleteFunc(numbers, func(number arrivalNumber) bool { return owners.getArrival(number) == nil })
+		if s.unjoined[slotKey], s.keptCount = numbers, s.keptCount+len(numbers); len(numbers) == 0 {
+			delete(s.unjoined, slotKey)
+		}
+	}
+	s.unjoinedCount = s.keptCount
 }
 
 // enqueueOnSlots follows the insertion of p into the queues of its own keys.
 func (t *keyTable) enqueueOnSlots(p queuedProposal, now time.Duration) {
+	s := &t.slots
 	for _, slotKey := range order.SelectSlotKeys(p.keys) {
-		index, wasActive := slices.BinarySearch(t.slots.activeKeys, slotKey)
-		t.slots.activeKeys, t.slots.contendedUntil = slices.Insert(t.slots.activeKeys, index, slotKey), now+contentionWindow
-		if !wasActive {
-			t.fillSlotQueue(slotKey)
+		putEntry(&s.activeKeys, slotKey, s.activeKeys[slotKey]+1)
+		for _, number := range s.unjoined[slotKey] {
+			t.joinSlotQueue(slotKey, number)
+		}
+		s.unjoinedCount, s.contendedUntil = s.unjoinedCount-len(s.unjoined[slotKey]), now+contentionWindow
+		delete(s.unjoined, slotKey)
+	}
+	for s.nextNumber = max(s.nextNumber, t.owners.firstNumber); s.nextNumber <= p.arrivalNumber; s.nextNumber++ {
+		for _, arrival := range t.owners.getArrival(s.nextNumber) {
+			t.indexBySlots(arrival.proposal)
 		}
 	}
-	if slotKey, hasOneSlot := t.slots.getSlotKey(p.proposal); !hasOneSlot {
-		for _, activeKey := range slices.Compact(slices.Clone(t.slots.activeKeys)) {
-			if t.slots.mayAccessSlot(p.proposal, activeKey) {
-				t.joinSlotQueue(activeKey, p)
-			}
+	s.pruneUnjoined(&t.owners)
+}
+
+// indexBySlots adds p, for each of its slots, to the queue or to unjoined.
+func (t *keyTable) indexBySlots(p *proposal) {
+	s := &t.slots
+	for _, slot := range s.listSlots(p.getCommand()) {
+		if slotKey := order.GetSlotKey(slot); s.isActive(slotKey) {
+			t.joinSlotQueue(slotKey, p.arrivalNumber)
+		} else {
+			putEntry(&s.unjoined, slotKey, append(s.unjoined[slotKey], p.arrivalNumber))
+			s.unjoinedCount++
 		}
-	} else if t.slots.isActive(slotKey) {
-		t.joinSlotQueue(slotKey, p)
 	}
 }
 
-func (t *keyTable) fillSlotQueue(slotKey order.KeyHash) {
-	for _, p := range t.owners.arrivals {
-		if p.proposal == nil {
-			continue
+// joinSlotQueue ignores an arrival that is resolved, or in the queue already.
+func (t *keyTable) joinSlotQueue(slotKey order.KeyHash, number arrivalNumber) {
+	for _, p := range t.owners.getArrival(number) {
+		bucket := t.owners.getBucket(slotKey)
+		state := t.findState(bucket, slotKey)
+		if state == nil {
+			state = t.createState(bucket, slotKey)
 		}
-		if ownKey, hasOneSlot := t.slots.getSlotKey(p.proposal); !hasOneSlot && t.slots.mayAccessSlot(p.proposal, slotKey) || ownKey == slotKey {
-			t.joinSlotQueue(slotKey, p)
+		if count := countThrough(state.queue, p.position); count == 0 || state.queue[count-1].proposal != p.proposal {
+			t.insertProposal(state, p)
 		}
-	}
-}
-
-func (t *keyTable) joinSlotQueue(slotKey order.KeyHash, p queuedProposal) {
-	bucket := t.owners.getBucket(slotKey)
-	state := t.findState(bucket, slotKey)
-	if state == nil {
-		state = t.createState(bucket, slotKey)
-	}
-	if !slices.Contains(p.keyStates, state) {
-		t.insertProposal(state, p)
 	}
 }
 

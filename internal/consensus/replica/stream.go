@@ -85,11 +85,10 @@ type proposal struct {
 	isCandidate              bool // it is in scheduler.candidates
 	isInBatch                bool // it is stateExecuted, but its batch has not ended
 	hasConflict              bool
-	needsTimeBoundsWitnesses bool   // see TimeBoundsWriter
-	hasTimelyTimeBounds      bool   // this replica's clock had not passed its time bounds when it arrived (rule T9)
-	isEnqueued               bool   // it is in scheduler.keys, with arrivalNumber
-	isObserved               bool   // see observePendingWrites
-	slotNumber               uint16 // 1 plus its slot, or anySlot; 0 until slotQueues.getSlotKey sets it
+	needsTimeBoundsWitnesses bool // see TimeBoundsWriter
+	hasTimelyTimeBounds      bool // this replica's clock had not passed its time bounds when it arrived (rule T9)
+	isEnqueued               bool // it is in scheduler.keys, with arrivalNumber
+	isObserved               bool // see observePendingWrites
 	arrivalNumber            arrivalNumber
 	blockedCount             int32    // of its queues that it does not lead
 	request                  *request // set at the client's site while this is the request's attempt
