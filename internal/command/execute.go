@@ -125,6 +125,8 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	}
 	x.position, x.declared = position, declared
 	x.events.startRecording(state)
+	accesses := newAccessLog(state, payload)
+	x.attachAccessLog(accesses)
 	x.usesLegacyRules, x.reply.IsDiscarding = !hasCurrentRules(payload), !needsReply
 	x.hasClockChecks = hasClockChecks(payload)
 	if x.program.isTimeBounded {
@@ -146,6 +148,9 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	}
 	if x.hasCorruptCollection() {
 		return nil, nil, x.failure
+	}
+	if err := accesses.checkAccesses(declared, payload); err != nil {
+		return nil, nil, err
 	}
 	if x.undeclared != nil && x.refundCount <= maxDueRefunds {
 		return nil, x.listUndeclaredKeys(), nil

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,14 +27,19 @@ func ExecutePiece(state State, position order.Position, declared []order.KeyHash
 	if err != nil {
 		return order.PieceResult{}, err
 	}
-	run := pieceRun{piece: decoded, position: position}
+	run := pieceRun{piece: decoded, position: position, eventState: state}
 	run.addTimeBounds(decoded.encodedTimeBounds)
 	run.state = pieceState{State: state, header: &run.pieceHeader, declared: sortDistinct(slices.Clone(declared)), rows: map[string]inputRow{}}
+	accesses := newAccessLog(state, payload)
+	if accesses != nil {
+		accesses.recordInput(rounds[decoded.index])
+		run.state.State = accesses
+	}
 	result, err := run.runRounds(inputs[decoded.index], rounds)
 	if !needsReply {
 		result.Reply = nil
 	}
-	return result, err
+	return result, cmp.Or(err, accesses.checkAccesses(declared, payload))
 }
 
 // pieceRun is the state of one call of ExecutePiece.
@@ -43,6 +49,7 @@ type pieceRun struct {
 	version    uint8
 	timeBounds interval
 	state      pieceState
+	eventState State // may be an EventState
 	// flags is the union of those of the rounds that state has.
 	flags uint8
 }
@@ -138,7 +145,7 @@ func (r *pieceRun) runProgram(roundCount int) (reply []byte, err error) {
 	}
 	x.piece, x.position, x.declared, x.version, x.hasClockChecks = s, r.position, x.program.hashClientKeys(), r.version, true
 	x.now, x.program.isTimeBounded = r.timeBounds, true
-	if x.events.startRecording(s.State); x.events.buffer != nil {
+	if x.events.startRecording(r.eventState); x.events.buffer != nil {
 		x.events.buffer.HasSlot = r.hasSlot
 	}
 	switch {

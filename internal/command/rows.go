@@ -76,7 +76,7 @@ func CompileRows(rows []rowformat.Row, options RowOptions) (Operation, error) {
 	}
 	keys := compiled.hashClientKeys()
 	for _, row := range rows {
-		keys = row.AppendGarbageOwner(row.AppendPendingCounters(keys))
+		keys = row.AppendCollectionOwner(row.AppendPendingCounters(keys))
 	}
 	for _, listed := range conditions.CounterDeadlines {
 		keys = append(keys, order.HashKey(listed.Counter))

@@ -72,17 +72,17 @@ func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
 // A committed invalid row would stop every replica, so a step with one only replies with an error.
 func CompileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row) Operation {
 	write := registry.Instruction{Opcode: registry.OpcodeWriteRows, Words: make([][]byte, 0, 2*len(rows))}
-	var garbageOwners []order.KeyHash
+	var collectionOwners []order.KeyHash
 	for _, row := range rows {
 		if err := row.Validate(); err != nil {
 			refused := program{instructions: []registry.Instruction{registry.NewLiteral(registry.EncodeError(fmt.Errorf("ERR invalid row: %w", err)))}}
 			return refused.buildOperation(KindWrite, step.Slots[0].First, nil)
 		}
 		write.Words = append(write.Words, row.StorageKey, row.Value)
-		garbageOwners = row.AppendGarbageOwner(garbageOwners)
+		collectionOwners = row.AppendCollectionOwner(collectionOwners)
 	}
 	compiled := program{instructions: []registry.Instruction{write}, step: &step}
-	return compiled.buildOperation(KindWrite, step.Slots[0].First, append(compiled.hashClientKeys(), garbageOwners...))
+	return compiled.buildOperation(KindWrite, step.Slots[0].First, append(compiled.hashClientKeys(), collectionOwners...))
 }
 
 func (s *SlotMigrationStep) visitMarkerRows(visit func(storageKey []byte)) {

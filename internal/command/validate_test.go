@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-func checkPayload(payload []byte) error {
-	_, _, err := command.Execute(commandtest.NewState(), order.Position{}, nil, payload, false)
+func checkPayload(payload []byte, declared ...order.KeyHash) error {
+	_, _, err := command.Execute(commandtest.NewState(), order.Position{}, declared, payload, false)
 	return err
 }
 
@@ -63,7 +63,7 @@ func TestEveryCompiledPayloadDecodes(t *testing.T) {
 			return
 		}
 		acceptedCount++
-		if err := checkPayload(operation.Payload); err != nil {
+		if err := checkPayload(operation.Payload, operation.Keys...); err != nil {
 			t.Fatalf("payload %q: %v", operation.Payload, err)
 		}
 	}

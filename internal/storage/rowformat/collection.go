@@ -111,12 +111,16 @@ func (r Row) DecodeGarbage() (garbage Garbage) {
 	return garbage
 }
 
-// AppendGarbageOwner appends the hash of the key to which a valid garbage row belongs, and nothing for another row.
-func (r Row) AppendGarbageOwner(keys []order.KeyHash) []order.KeyHash {
-	if r.StorageKey[0] != RowGarbage {
-		return keys
+// AppendCollectionOwner appends the key that a write of a valid garbage row or page declares, and nothing for another row.
+// A page does not name the latest key of its collection, since its generation outlasts a RENAME, so its write is slot-wide.
+func (r Row) AppendCollectionOwner(keys []order.KeyHash) []order.KeyHash {
+	switch r.StorageKey[0] {
+	case RowGarbage:
+		return append(keys, order.HashKey(r.StorageKey[generationPrefixBytes:]))
+	case RowPage:
+		return append(keys, order.GetSlotKey(r.GetSlot()))
 	}
-	return append(keys, order.HashKey(r.StorageKey[generationPrefixBytes:]))
+	return keys
 }
 
 // SerializeGarbage serializes the value of a garbage row.

@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -58,6 +59,7 @@ type Cluster struct {
 }
 
 func newCluster(scenario Scenario, reportFailure context.CancelCauseFunc) *Cluster {
+	command.EnableAccessCheck()
 	sites := scenario.Workload.Topology
 	c := &Cluster{scenario: scenario, reportFailure: reportFailure, logger: newLogger(scenario.Log, nil), Sites: make([][]*Machine, len(sites.Sites))}
 	c.network = simnet.New(scenario.Seed, func(from, to netip.Addr) simnet.Condition {

@@ -1,0 +1,9 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+)
+
+func TestMain(m *testing.M) { commandtest.RunWithAccessCheck(m) }
