@@ -7,6 +7,7 @@ var mutations = slices.Concat(
 	protocolMutations,
 	batchMutations,
 	largeValueMutations,
+	executionMutations,
 	collectionRowMutations,
 	transferMutations,
 	cutMutations,

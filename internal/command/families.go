@@ -92,6 +92,9 @@ var executorFamily = registry.Family{Opcodes: map[registry.Opcode]registry.Defin
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).runSettle),
 		Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionIfEarlier,
 	},
+	registry.OpcodeRemoveStaleRow: {
+		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).removeStaleRow), Options: registry.OptionAmount,
+	},
 	registry.OpcodeClearTombstones: {
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitStandalone | registry.TraitKeys | registry.TraitVariadic,
 		Options: registry.OptionAmount | registry.OptionIfLater,

@@ -42,6 +42,7 @@ const (
 	OpcodeSweepPages // Words: the key and the generation of a garbage row
 	OpcodeGetNotifications
 	OpcodeSetNotifications // Words: the flags
+	OpcodeRemoveStaleRow   // Amount: the time of the key's row in the expiry index
 	OpcodeCount
 )
 

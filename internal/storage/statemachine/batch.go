@@ -102,7 +102,9 @@ func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []s
 			key := unsafe.String(&c.data[0], c.keyLength)
 			writes = append(writes, store.Write{
 				Key: key, Value: buildValue(c, key), Hash: c.hash, IsDeleted: !c.exists,
-				IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue(), IsInsertion: c.exists && key[0] == rowformat.IndexPrefix,
+				IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue(),
+				// A large change may have replaced the deletion of a stored row.
+				IsInsertion: c.exists && key[0] == rowformat.IndexPrefix && !c.isLarge(),
 			})
 		}
 	}

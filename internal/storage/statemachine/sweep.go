@@ -38,9 +38,10 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	s := &m.sweep
 	s.now, s.slots = now, slots
 	s.collected.dropExpiredRuns(now)
+	removals := s.collectStaleRows()
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
 	operations := command.CollectExpired(&refunds, index, now, limit)
-	return slices.Concat(operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
+	return slices.Concat(removals, operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
 }
 
 // CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond
@@ -94,6 +95,8 @@ type sweepState struct {
 	emptyRanges map[string]string
 	// refundSearches has an entry for the from of each scan that ended at its limit.
 	refundSearches map[string]*refundSearch
+	// staleRowCursor is the key at which collectStaleRows continues.
+	staleRowCursor []byte
 }
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
@@ -186,4 +189,5 @@ func (s *sweepState) resetScans() {
 	defer s.mutex.Unlock()
 	clear(s.emptyRanges)
 	clear(s.refundSearches)
+	s.staleRowCursor = nil
 }
