@@ -19,35 +19,57 @@ var (
 	crossOriginProtection = http.NewCrossOriginProtection()
 )
 
-// authorizeRequest returns an error unless request may use a route with the given access level.
-func (h *Handler) authorizeRequest(request *http.Request, access Access) error {
+// authorizeRequest returns an error unless request may use a route with the given access level. The account is nil if that needs no login.
+func (h *Handler) authorizeRequest(request *http.Request, access Access) (*security.Account, error) {
 	if err := checkOrigin(request, access); err != nil {
-		return fmt.Errorf("%w: %w", ErrForbidden, err)
+		return nil, fmt.Errorf("%w: %w", ErrForbidden, err)
 	}
 	if access == AccessPublic {
-		return nil
+		return nil, nil
 	}
 	if host := (&url.URL{Host: request.Host}).Hostname(); h.RefusesHostNames && net.ParseIP(host) == nil && !strings.EqualFold(host, "localhost") {
-		return fmt.Errorf("%w: the host of the request is %q; without TLS it must be localhost or an IP address", ErrForbidden, host)
+		return nil, fmt.Errorf("%w: the host of the request is %q; without TLS it must be localhost or an IP address", ErrForbidden, host)
 	}
 	if h.Users == nil {
-		return nil
+		return nil, nil
 	}
 	name, password, hasLogin := request.BasicAuth()
 	if !hasLogin {
-		return fmt.Errorf("%w: pass --user and --password-file, or use HTTP basic authentication", ErrUnauthenticated)
+		return nil, fmt.Errorf("%w: pass --user and --password-file, or use HTTP basic authentication", ErrUnauthenticated)
 	}
 	account, err := h.Users.Authenticate(name, security.Password(password))
 	switch {
 	case errors.Is(err, security.ErrWrongPassword):
-		return fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
 	case err != nil:
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	case account.GetRole() < requiredRoles[access]:
-		return fmt.Errorf("%w: user %s has the role %s; %s requires %s", ErrForbidden, name, account.GetRole(), request.Pattern, requiredRoles[access])
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return account, checkRole(account, request.Pattern, access)
+}
+
+func checkRole(account *security.Account, pattern string, access Access) error {
+	if role := account.GetRole(); role < requiredRoles[access] {
+		return fmt.Errorf("%w: user %s has the role %s; %s requires %s", ErrForbidden, account.Name, role, pattern, requiredRoles[access])
 	}
 	return nil
 }
+
+// authorizedResponse fails each write once account has lost the access level of the route, which ends a stream.
+type authorizedResponse struct {
+	http.ResponseWriter
+	account *security.Account
+	route   *Route
+}
+
+func (r authorizedResponse) Write(data []byte) (int, error) {
+	if err := checkRole(r.account, r.route.Pattern, r.route.Access); err != nil {
+		return 0, err
+	}
+	return r.ResponseWriter.Write(data)
+}
+
+// Unwrap serves http.ResponseController.
+func (r authorizedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
 type keyVisibilityKey struct{}
 

@@ -79,10 +79,13 @@ func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handle
 	for _, route := range append(listBuiltInRoutes(node, metrics), routes...) {
 		limited := http.MaxBytesHandler(h.auditActions(route), cmp.Or(route.MaxBodyBytes, maxRequestBytes))
 		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
-			err := h.authorizeRequest(request, route.Access)
+			account, err := h.authorizeRequest(request, route.Access)
 			if h.auditAccess(request, route.Access, err); err != nil {
 				refuseRequest(writer, err)
 				return
+			}
+			if account != nil {
+				writer = authorizedResponse{writer, account, &route}
 			}
 			limited.ServeHTTP(writer, h.addKeyVisibility(request))
 		})

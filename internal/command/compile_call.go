@@ -109,7 +109,9 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 	}
 	for commandIndex := 0; len(body) > 0; commandIndex++ {
 		spec, arguments, err := parseCallCommand(keys, body)
-		body = body[1+len(arguments):]
+		if body = body[1+len(arguments):]; err == nil {
+			err = t.options.Permissions.CheckCommand(spec, arguments)
+		}
 		switch {
 		case err != nil:
 		case commandIndex == 0 && len(body) == 0 && (spec.Name == "resolve" || spec.Class == registry.ClassStaleRead):

@@ -41,6 +41,8 @@ type Transaction struct {
 	hasSecondToken bool
 	// tokenError fails Compile if there is a token, whose fingerprint must not depend on the node's ScriptCache.
 	tokenError error
+	// tokenClientKey is the key that TOKEN names. The payload has only its slot.
+	tokenClientKey []byte
 }
 
 // NewTransaction returns an empty transaction.
@@ -85,6 +87,9 @@ func (t *Transaction) AddCommand(spec *registry.Spec, arguments [][]byte) error 
 		t.hasSecondToken = true
 	}
 	err := t.program.addCommand(spec, arguments, t.options)
+	if err == nil && spec.ParseToken != nil {
+		t.tokenClientKey = append(t.tokenClientKey[:0], arguments[1]...)
+	}
 	if err != nil && errors.Is(err, errNoScript) {
 		t.AddReply(registry.EncodeError(err), err)
 		return nil
@@ -130,8 +135,8 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
 	}
 	if compiled.tokenKey != nil {
-		if t.tokenError != nil {
-			return Operation{}, t.tokenError
+		if err := cmp.Or(t.tokenError, t.options.Permissions.checkKey(t.tokenClientKey)); err != nil {
+			return Operation{}, err
 		}
 		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}

@@ -45,6 +45,8 @@ type features struct {
 	routes []admin.Route
 	// tasks run in goroutines of their own once the replicas are open, and return when their context ends.
 	tasks []func(context.Context)
+	// reloadTasks are tasks that start before the node serves any client.
+	reloadTasks []func(context.Context)
 }
 
 func (f *features) addRoutes(routes ...admin.Route)    { f.routes = append(f.routes, routes...) }
@@ -53,7 +55,7 @@ func (f *features) addTask(task func(context.Context)) { f.tasks = append(f.task
 // setUpFeatures creates each feature after those that it uses; a closure refers to a later one. It runs before any
 // listener accepts a connection.
 func (n *node) setUpFeatures() {
-	n.tasks = append(n.tasks, n.access.BuildReloadTasks(n.metrics, n.logger, n.auditLog)...)
+	n.reloadTasks = n.access.BuildReloadTasks(n.metrics, n.logger, n.auditLog)
 	n.reporter = report.New(reportSource{n}, reportSource{n}, n.monitor, n.metrics.Partitions.Totals)
 	n.setUpSlots()
 	n.setUpMembership()

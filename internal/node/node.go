@@ -164,6 +164,9 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.calls.ServeCall(ctx, connection) })
 
 	var running sync.WaitGroup
+	for _, task := range n.reloadTasks {
+		running.Go(func() { task(ctx) })
+	}
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { n.router.Run(ctx) })
 	running.Go(func() { n.slotHints.MaintainSlots(ctx) })

@@ -60,9 +60,11 @@ type Event struct {
 	// Action is the name of a command, or the pattern of a route.
 	Action string
 	// Detail has the parameters of a KindAction.
-	Detail      string
-	Outcome     string
-	Aggregation Aggregation
+	Detail string
+	// HasBoundedDetail exempts Detail from maxDetailBytes. No client may control it.
+	HasBoundedDetail bool
+	Outcome          string
+	Aggregation      Aggregation
 }
 
 // group is a number of events that differ at most in their port.
@@ -116,7 +118,7 @@ func New(logger *slog.Logger) *Log {
 
 // RecordEvent never waits for the output, so a fiber may call it.
 func (l *Log) RecordEvent(event Event) {
-	if len(event.Detail) > maxDetailBytes {
+	if len(event.Detail) > maxDetailBytes && !event.HasBoundedDetail {
 		event.Detail = event.Detail[:maxDetailBytes] + "..."
 	}
 	key, now := event, time.Now()

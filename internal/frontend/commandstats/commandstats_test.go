@@ -30,7 +30,7 @@ func TestErrorCodesOfScriptsAreBounded(t *testing.T) {
 	for _, message := range append(messages, "NOQUORUM text") {
 		table.CountError(ParseErrorCode([]byte(message)))
 	}
-	text := table.FormatErrors()
+	text := table.FormatErrors(true)
 	for _, expected := range []string{"_ERR:count=5\n", "_SOLD_OUT:count=1\n", "_OTHER:count=550\n", "_NOQUORUM:count=1\n"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("INFO lacks %q:\n%s", expected, text)

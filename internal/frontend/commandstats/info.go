@@ -35,12 +35,22 @@ func (t *Table) FormatLatencies() string {
 	return text.String()
 }
 
-// FormatErrors returns the lines of INFO errorstats.
-func (t *Table) FormatErrors() string {
+// builtInCodes are the error codes of the server itself. Any other comes from a script, and may be a stored value.
+var builtInCodes = strings.Fields(`ABORTED BUSYGROUP CHECKFAILED CROSSSLOT ERR EXECABORT NOAUTH NOGROUP NOPERM NOPROTO NOQUORUM NOSCRIPT NOTBUSY
+	OVERLOADED UNKNOWN WRONGPASS WRONGTYPE`)
+
+// FormatErrors returns the lines of INFO errorstats. Without showsScriptCodes, it sums those as otherErrorCode.
+func (t *Table) FormatErrors(showsScriptCodes bool) string {
+	counts := map[string]uint64{}
+	for code, count := range t.errorCounts.loadEntries() {
+		if !showsScriptCodes && !slices.Contains(builtInCodes, code) {
+			code = otherErrorCode
+		}
+		counts[code] += count.Load()
+	}
 	var text strings.Builder
-	counts := t.errorCounts.loadEntries()
 	for _, code := range slices.Sorted(maps.Keys(counts)) {
-		fmt.Fprintf(&text, "errorstat_%s:count=%d\n", code, counts[code].Load())
+		fmt.Fprintf(&text, "errorstat_%s:count=%d\n", code, counts[code])
 	}
 	return text.String()
 }

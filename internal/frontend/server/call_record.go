@@ -56,6 +56,8 @@ func (c *connection) beginCall(spec *registry.Spec, arguments [][]byte) {
 		shownCount := len(arguments)
 		if spec.Name == "auth" || spec.Name == "hello" {
 			shownCount = 1
+		} else if spec.Name == "config" && len(arguments) > 3 && isKeyword(arguments[1], "set") { // A value may be a password.
+			shownCount = 3
 		}
 		call.Arguments.CopyCommand(arguments, shownCount)
 		c.hasFirstQueuedCommand = queuedCount == 0

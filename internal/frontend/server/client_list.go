@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/frontend/commandstats"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/platform/integer"
@@ -44,7 +45,16 @@ func (c *connection) handleClientInfo([][]byte) ([]byte, error) {
 	return c.identity.protocol.AppendVerbatim(nil, c.formatDescription()), nil
 }
 
+// handleClientList lists only the connections of c's own account, unless that is an admin.
 func (c *connection) handleClientList(arguments [][]byte) (reply []byte, err error) {
+	role, account := c.getRole(), c.identity.account
+	if role < config.RoleReadOnly {
+		return nil, c.newPermissionError(c.call.statistics.Name)
+	}
+	isVisible := func(client *connection) bool {
+		declared, _ := client.getPublishedState()
+		return role == config.RoleAdmin || declared.account == account
+	}
 	isListed := func(*connection) bool { return true }
 	switch {
 	case len(arguments) == 4 && isKeyword(arguments[2], "type"):
@@ -59,7 +69,7 @@ func (c *connection) handleClientList(arguments [][]byte) (reply []byte, err err
 	}
 	c.publishActivity(false)
 	c.pipeline.reader.RunBlocking(func() { // Thousands of lines would delay the other fibers.
-		clients := c.server.selectConnections(isListed)
+		clients := c.server.selectConnections(isListed, isVisible)
 		slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.routing.Session, right.routing.Session) })
 		var text strings.Builder
 		for _, client := range clients {

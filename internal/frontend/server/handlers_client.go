@@ -25,7 +25,7 @@ var clientSubcommands = map[string]subcommand{
 	"id":       {2, (*connection).handleClientID},
 	"info":     {2, (*connection).handleClientInfo},
 	"kill":     {-3, newAuditedHandler(newAdminHandler((*connection).handleClientKill), formatKillDetail)},
-	"list":     {-2, newAdminHandler((*connection).handleClientList)},
+	"list":     {-2, (*connection).handleClientList},
 	"no-evict": {3, (*connection).handleClientSwitch},
 	"no-touch": {3, (*connection).handleClientSwitch},
 	"setinfo":  {4, (*connection).handleClientSetInfo},

@@ -67,7 +67,7 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\npubsub_channels:%d\npubsub_patterns:%d\npubsubshard_channels:%d\n",
 			c.server.countAcceptedConnections(), c.server.commandCount.Load(), topicCounts[pubsub.KindChannel], topicCounts[pubsub.KindPattern], topicCounts[pubsub.KindShardChannel])},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
-		{"Errorstats", c.server.Statistics.FormatErrors()},
+		{"Errorstats", c.server.Statistics.FormatErrors(c.mayReadAllKeys())},
 		{"Cluster", "cluster_enabled:1\n"},
 		{"Keyspace", keyspace},
 	}

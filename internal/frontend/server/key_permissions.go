@@ -49,6 +49,10 @@ func (c *connection) mayChangeSharedState() bool {
 	return c.refreshPermissions() >= config.RoleReadWrite && c.permissions.compiled == nil
 }
 
+func (c *connection) mayReadAllKeys() bool {
+	return c.refreshPermissions() >= config.RoleReadOnly && c.permissions.compiled == nil
+}
+
 // submitKeyListing submits a KindPartitionRead of a user with key patterns.
 func (c *connection) submitKeyListing(operation command.Operation) {
 	permissions := c.permissions.compiled

@@ -48,7 +48,7 @@ func TestLoginRepliesAsRedisDoes(t *testing.T) {
 		"GET key => "+replyNoAuth,
 		"AUTH default-password => OK",
 		"SET key 1 => OK",
-		"CLIENT LIST => NOPERM User default has no permissions to run the 'client|list' command",
+		"CLIENT KILL ID 9 => NOPERM User default has no permissions to run the 'client|kill' command",
 		"AUTH root wrong => "+replyWrongPass,
 		"CLIENT INFO => ...user=default resp=2...",
 		"HELLO 3 AUTH root root-password SETNAME named => [server redis...",

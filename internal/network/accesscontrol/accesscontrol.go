@@ -70,18 +70,21 @@ func (a Credentials) reloadUsers(auditLog *audit.Log) error {
 		return errors.New("the configuration has no [[user]]; turning logins off requires a restart")
 	}
 	for _, change := range a.Users.Replace(cluster.Users) {
-		auditLog.RecordEvent(audit.Event{Kind: audit.KindAction, Action: "change user", Detail: change, Outcome: audit.OutcomeOK, Aggregation: audit.AggregateNone})
+		auditLog.RecordEvent(audit.Event{
+			Kind: audit.KindAction, Action: "change user", Detail: change, HasBoundedDetail: true, Outcome: audit.OutcomeOK, Aggregation: audit.AggregateNone,
+		})
 	}
 	return nil
 }
 
-// newReloadTask returns a task that calls reload whenever one of the files has changed, until it succeeds.
+// newReloadTask calls reload, and returns a task that calls reload whenever one of the files has changed, until it succeeds.
 func newReloadTask(registerer prometheus.Registerer, logger *slog.Logger, auditLog *audit.Log, subject string, reload func() error, paths ...string) func(context.Context) {
 	hasFailed := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "onetrip_reload_failed", Help: "1 if the last reload failed, so that the previous state is in use.",
 		ConstLabels: prometheus.Labels{"subject": subject},
 	})
 	registerer.MustRegister(hasFailed)
+	_ = reload() // The files may have changed while the node read its log. The task repeats this call, and reports a failure.
 	return func(ctx context.Context) {
 		watcher := security.NewFileWatcher(paths...)
 		for ticks := time.Tick(reloadPollInterval); ; {
