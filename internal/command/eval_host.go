@@ -40,6 +40,8 @@ type scriptTotals struct {
 	usage        script.Usage
 	writtenBytes int
 	needsRerun   bool // see prepareRerun
+	// matcher is nil unless the user is restricted.
+	matcher *scriptKeyMatcher
 	// abortError, unless nil, is the reply of the program, which then has no effect.
 	abortError error
 }
@@ -49,9 +51,12 @@ type scriptHost struct {
 	runner     *script.Runner
 	executor   *executor
 	sortedKeys [][]byte
-	isReadOnly bool
-	needsSlot  bool
-	callCount  int
+	// sortedSlots is empty until the script accesses a key outside KEYS. It then has the slots of sortedKeys.
+	sortedSlots []uint16
+	permissions KeyPermissions
+	isReadOnly  bool
+	needsSlot   bool
+	callCount   int
 }
 
 var scriptHostPool = sync.Pool{New: func() any { return &scriptHost{runner: script.NewRunner()} }}
@@ -94,8 +99,8 @@ func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (re
 	h := scriptHostPool.Get().(*scriptHost)
 	h.executor, h.callCount, h.needsSlot = x, 0, false
 	h.isReadOnly = cached.compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
-	h.sortedKeys = append(h.sortedKeys[:0], keys...)
-	slices.SortFunc(h.sortedKeys, bytes.Compare)
+	h.setKeys(keys)
+	h.setPermissions(&x.program.permissions, &x.scripts, x.GetClusterVersion() >= 2)
 
 	total := &x.scripts.usage
 	seed := uint64(x.position.Timestamp)
@@ -113,10 +118,22 @@ func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (re
 	if h.needsSlot {
 		cached.needsSlot.Store(true)
 	}
-	h.executor = nil
+	if x.scripts.matcher.isExhausted() {
+		err = errScriptMatchSteps
+	}
+	h.returnToPool()
+	return reply, err
+}
+
+func (h *scriptHost) setKeys(keys [][]byte) {
+	h.sortedKeys, h.sortedSlots = append(h.sortedKeys[:0], keys...), h.sortedSlots[:0]
+	slices.SortFunc(h.sortedKeys, bytes.Compare)
+}
+
+func (h *scriptHost) returnToPool() {
+	h.executor, h.permissions = nil, KeyPermissions{}
 	clear(h.sortedKeys)
 	scriptHostPool.Put(h)
-	return reply, err
 }
 
 // CallCommand implements script.Host.
@@ -167,14 +184,14 @@ func (h *scriptHost) runCheck(spec *registry.Spec, arguments [][]byte) (reply []
 
 // CheckPermission implements script.Host. A user who may only read can run only the read-only forms.
 func (h *scriptHost) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
-	return h.checkPermissionWith(&h.executor.program.permissions, h.executor.lookupCommand(arguments[0]), arguments)
+	return h.checkPermissionOf(h.executor.lookupCommand(arguments[0]), arguments)
 }
 
-func (h *scriptHost) checkPermissionWith(permissions *KeyPermissions, spec *registry.Spec, arguments [][]byte) (isKnownCommand, isAllowed bool) {
+func (h *scriptHost) checkPermissionOf(spec *registry.Spec, arguments [][]byte) (isKnownCommand, isAllowed bool) {
 	if spec == nil {
 		return false, false
 	}
-	hasRefusedKey := registry.MatchArity(spec.Arity, len(arguments)) && permissions.CheckCommand(spec, arguments) != nil
+	hasRefusedKey := registry.MatchArity(spec.Arity, len(arguments)) && h.permissions.CheckCommand(spec, arguments) != nil
 	return true, !hasRefusedKey && (!spec.IsWrite() || !h.isReadOnly)
 }
 

@@ -20,7 +20,7 @@ var errScriptKeyCount = registry.NewLimitError("script", maxScriptKeys, "keys")
 
 // admitKeys returns an error, which aborts the run, unless the script may access all keys of a command.
 func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
-	if err := h.executor.program.permissions.CheckCommand(spec, arguments); err != nil {
+	if err := h.permissions.CheckCommand(spec, arguments); err != nil {
 		return err
 	}
 	indexes, _ := spec.AppendKeyIndexes(make([]int, 0, typicalKeyCount), arguments) // The parser reports the error.
@@ -29,7 +29,7 @@ func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
 		if _, isListed := slices.BinarySearchFunc(h.sortedKeys, key, bytes.Compare); isListed {
 			continue
 		}
-		if !sharesSlot(h.sortedKeys, key) {
+		if !h.hasSlot(slotmap.GetSlot(key)) {
 			return fmt.Errorf("ERR script accessed the key '%s', which is not in the hash slot of KEYS; it had no effect",
 				registry.QuoteText(key, registry.MaxQuotedBytes))
 		}
@@ -39,6 +39,18 @@ func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// hasSlot reports whether a key of KEYS is in slot.
+func (h *scriptHost) hasSlot(slot uint16) bool {
+	if len(h.sortedSlots) == 0 {
+		for _, key := range h.sortedKeys {
+			h.sortedSlots = append(h.sortedSlots, slotmap.GetSlot(key))
+		}
+		slices.Sort(h.sortedSlots)
+	}
+	_, isFound := slices.BinarySearch(h.sortedSlots, slot)
+	return isFound
 }
 
 func (x *executor) admitUnlistedKey(key []byte) error {
@@ -86,10 +98,9 @@ func (x *executor) appendLateEntries(entries []*entry) []*entry {
 }
 
 // declaresScriptSlot reports whether the program has a script, and its proposal declares all slots of its keys.
-// In a piece it is always true, because only the owner of a key can check it, in pieceState.
 func (x *executor) declaresScriptSlot() bool {
 	slotKeys := order.SelectSlotKeys(x.sortedDeclared)
-	return x.piece != nil || len(slotKeys) > 0 && x.program.hasInvocation && !slices.ContainsFunc(x.program.listSlots(), func(slot uint16) bool {
+	return len(slotKeys) > 0 && x.program.hasInvocation && !slices.ContainsFunc(x.program.listSlots(), func(slot uint16) bool {
 		_, isDeclared := slices.BinarySearch(slotKeys, order.GetSlotKey(slot))
 		return !isDeclared
 	})

@@ -33,9 +33,8 @@ func (emptyState) Get([]byte) ([]byte, bool) { return nil, false }
 // tokenProbe is the script.Host of probeScript.
 type tokenProbe struct {
 	*scriptHost
-	permissions *KeyPermissions
-	token       registry.Token
-	hasToken    bool
+	token    registry.Token
+	hasToken bool
 }
 
 // findScriptToken returns the token that the script of a valid EVAL names if all keys are absent. It runs the script up
@@ -45,10 +44,12 @@ func findScriptToken(arguments [][]byte, options Options) (token registry.Token,
 	if err != nil {
 		return token, false
 	}
-	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost), permissions: options.Permissions}
-	defer scriptHostPool.Put(probe.scriptHost)
+	probe := tokenProbe{scriptHost: scriptHostPool.Get().(*scriptHost)}
+	defer probe.returnToPool()
 	probe.isReadOnly = false
 	keys, scriptArguments, _ := splitCallKeys(arguments)
+	probe.setKeys(keys)
+	probe.setPermissions(options.Permissions, new(scriptTotals), true)
 	_, _ = probe.runner.RunScript(nil, cached.compiled, &script.Invocation{
 		Keys: keys, Arguments: scriptArguments, Host: &probe,
 		Limits: script.Limits{Steps: maxProbeSteps, MemoryBytes: maxScriptMemoryBytes, CallDepth: maxScriptCallDepth},
@@ -84,7 +85,7 @@ func (p *tokenProbe) CallCommand(arguments [][]byte) (reply []byte, err error) {
 
 // CheckPermission implements script.Host without an executor.
 func (p *tokenProbe) CheckPermission(arguments [][]byte) (isKnownCommand, isAllowed bool) {
-	return p.checkPermissionWith(p.permissions, Lookup(arguments[0]), arguments)
+	return p.checkPermissionOf(Lookup(arguments[0]), arguments)
 }
 
 // verifyToken aborts the run unless a TOKEN call names the program's token, and precedes every write of a script.

@@ -62,6 +62,8 @@ type executor struct {
 	events      eventRecorder
 	// sortedDeclared is empty until the first call of isDeclared.
 	sortedDeclared []order.KeyHash
+	// hasScriptSlots is the result of declaresScriptSlot, which that call sets.
+	hasScriptSlots bool
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
 	storageKey, expiryKey, encoded, digits, eventName []byte
 	// decoder is a field so that decodeRow does not allocate it.

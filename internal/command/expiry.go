@@ -61,12 +61,14 @@ func (x *executor) expireImmediately(e *entry) {
 	}
 }
 
+// isDeclared is always true in a piece, because only the owner of a key can check it, in pieceState.
 func (x *executor) isDeclared(hash order.KeyHash) bool {
 	if len(x.sortedDeclared) == 0 {
 		x.sortedDeclared = sortDistinct(append(x.sortedDeclared, x.declared...))
+		x.hasScriptSlots = x.declaresScriptSlot()
 	}
 	_, isFound := slices.BinarySearch(x.sortedDeclared, hash)
-	return isFound || x.declaresScriptSlot()
+	return isFound || x.hasScriptSlots || x.piece != nil
 }
 
 // findUndeclaredKeys returns DryRun.UndeclaredKeys.

@@ -24,6 +24,8 @@ type KeyPermissions struct {
 	patterns [][]byte
 	// prefixIndex has the patterns in ascending order of their prefixes. It is not coded, and changes no result.
 	prefixIndex []splitPattern
+	// matcher is set in the copy that a running script uses.
+	matcher *scriptKeyMatcher
 }
 
 // splitPattern is a pattern that is divided at its first special character.
@@ -50,6 +52,9 @@ func (k *KeyPermissions) isRestricted() bool { return k != nil && k.owner != 0 }
 
 // PermitsKey reports whether the user may access key.
 func (k *KeyPermissions) PermitsKey(key []byte) bool {
+	if k.isRestricted() && k.matcher != nil {
+		return k.matcher.matchKey(k.patterns, key)
+	}
 	return !k.isRestricted() || k.matchNearestPattern(key) || matchAnyPattern(k.patterns, key)
 }
 

@@ -26,7 +26,7 @@ func newBlockingPopCommand(direction collection.Direction) registry.RunFunction 
 
 // runBlockingMove runs BLMOVE source destination LEFT|RIGHT LEFT|RIGHT timeout.
 func runBlockingMove(tx registry.Transaction, arguments [][]byte) error {
-	if _, timeoutErr := registry.ParseTimeout(arguments[5]); timeoutErr != nil {
+	if timeoutErr := registry.CheckTimeout(tx, arguments[5]); timeoutErr != nil {
 		_, _, err := parseMoveEnds(arguments)
 		return cmp.Or(err, timeoutErr)
 	}
@@ -35,7 +35,7 @@ func runBlockingMove(tx registry.Transaction, arguments [][]byte) error {
 
 // runBlockingPopPush runs BRPOPLPUSH source destination timeout.
 func runBlockingPopPush(tx registry.Transaction, arguments [][]byte) error {
-	if _, err := registry.ParseTimeout(arguments[3]); err != nil {
+	if err := registry.CheckTimeout(tx, arguments[3]); err != nil {
 		return err
 	}
 	return runPopPush(tx, arguments)

@@ -30,7 +30,7 @@ func NewBlockingMultiPop(name string, valueType rowformat.ValueType, ends EndNam
 		if _, _, err := ends.ParseMultiPop(options); err != nil {
 			return err
 		}
-		if _, err := ParseTimeout(arguments[1]); err != nil {
+		if err := CheckTimeout(tx, arguments[1]); err != nil {
 			return err
 		}
 		return run(tx, arguments, keys, options)
@@ -41,7 +41,7 @@ func NewBlockingMultiPop(name string, valueType rowformat.ValueType, ends EndNam
 // StartBlockingPop is OpenFirstNonEmpty for "key [key ...] timeout". It starts a reply of replyLength elements with the
 // key that has members. opened is the zero value if there is none, and after an error.
 func StartBlockingPop[C collection.Collection](tx Transaction, open func(Transaction, []byte) (C, error), arguments [][]byte, replyLength int) (opened C, key []byte, err error) {
-	if _, err := ParseTimeout(arguments[len(arguments)-1]); err != nil {
+	if err := CheckTimeout(tx, arguments[len(arguments)-1]); err != nil {
 		return opened, nil, err
 	}
 	found, index, err := OpenFirstNonEmpty(tx, open, arguments[1:len(arguments)-1])

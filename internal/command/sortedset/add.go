@@ -12,6 +12,7 @@ var (
 	errPresenceOptions   = registry.Refuse(errors.New("ERR XX and NX options at the same time are not compatible"))
 	errComparisonOptions = registry.Refuse(errors.New("ERR GT, LT, and/or NX options at the same time are not compatible"))
 	errIncrementPairs    = registry.Refuse(errors.New("ERR INCR option supports a single increment-element pair"))
+	errScore             = registry.Refuse(registry.ErrNotFloat)
 	errNaNScore          = errors.New("ERR resulting score is not a number (NaN)")
 )
 
@@ -94,9 +95,9 @@ func (a addition) runAdd(tx registry.Transaction, arguments [][]byte) error {
 	}
 	scores := make([]float64, 0, 8)
 	for index := 0; index < len(pairs); index += 2 {
-		score, isValid := registry.ParseDouble(pairs[index])
-		if !isValid {
-			return registry.Refuse(registry.ErrNotFloat)
+		score, err := registry.ParseChargedDouble(tx, pairs[index], errScore)
+		if err != nil {
+			return err
 		}
 		scores = append(scores, score)
 	}

@@ -26,16 +26,17 @@ const (
 )
 
 // parseScoreBound accepts, like Redis, all that C's strtod consumes entirely, except NaN. An empty text is 0.
-func parseScoreBound(argument []byte) (collection.ScoreBound, error) {
+func parseScoreBound(tx registry.Transaction, argument []byte) (collection.ScoreBound, error) {
 	text, isExclusive := bytes.CutPrefix(argument, []byte("("))
 	score, length := number.ParsePrefix(string(text))
+	err := registry.ChargeDouble(tx, text, score)
 	if length < len(text) || math.IsNaN(score) {
 		return collection.ScoreBound{}, errScoreBound
 	}
-	return collection.ScoreBound{Score: score, IsExclusive: isExclusive}, nil
+	return collection.ScoreBound{Score: score, IsExclusive: isExclusive}, err
 }
 
-func parseLexicalBound(argument []byte) (collection.LexicalBound, error) {
+func parseLexicalBound(_ registry.Transaction, argument []byte) (collection.LexicalBound, error) {
 	switch {
 	case string(argument) == "-":
 		return collection.LexicalBound{Infinity: -1}, nil
@@ -49,10 +50,10 @@ func parseLexicalBound(argument []byte) (collection.LexicalBound, error) {
 
 // openBoundedRange is openRange for bounds of type B.
 func openBoundedRange[B any](tx registry.Transaction, key, minimum, maximum []byte,
-	parseBound func([]byte) (B, error), findRange func(*collection.SortedSet, B, B) (collection.Range, error),
+	parseBound func(registry.Transaction, []byte) (B, error), findRange func(*collection.SortedSet, B, B) (collection.Range, error),
 ) (set *collection.SortedSet, ranks collection.Range, err error) {
-	lowerBound, lowerErr := parseBound(minimum)
-	upperBound, upperErr := parseBound(maximum)
+	lowerBound, lowerErr := parseBound(tx, minimum)
+	upperBound, upperErr := parseBound(tx, maximum)
 	if err = cmp.Or(lowerErr, upperErr); err == nil {
 		set, err = tx.OpenSortedSet(key)
 	}

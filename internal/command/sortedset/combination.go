@@ -40,14 +40,14 @@ func (c combination) newSpec(name string) *registry.Spec {
 }
 
 // parseOptions parses [WEIGHTS weight ...] [AGGREGATE SUM|MIN|MAX|COUNT] [WITHSCORES] into query.
-func (c combination) parseOptions(query *algebra.Query, options [][]byte) (hasScores bool, err error) {
+func (c combination) parseOptions(tx registry.Transaction, query *algebra.Query, options [][]byte) (hasScores bool, err error) {
 	for ; len(options) > 0; options = options[1:] {
 		switch {
 		case c.hasWeights && len(options) > len(query.Operands) && registry.IsKeyword(options[0], "weights"):
 			for index := range query.Operands {
-				weight, isValid := registry.ParseDouble(options[1])
-				if !isValid {
-					return false, errWeight
+				weight, err := registry.ParseChargedDouble(tx, options[1], errWeight)
+				if err != nil {
+					return false, err
 				}
 				query.Operands[index].Weight, options = weight, options[1:]
 			}
@@ -71,7 +71,7 @@ func (c combination) runCombination(tx registry.Transaction, arguments, keys, op
 	if err != nil {
 		return err
 	}
-	hasScores, err := c.parseOptions(query, options)
+	hasScores, err := c.parseOptions(tx, query, options)
 	if err != nil {
 		return err
 	}
