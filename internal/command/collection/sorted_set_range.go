@@ -1,7 +1,9 @@
 package collection
 
 import (
+	"bytes"
 	"math"
+	"sort"
 
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 )
@@ -39,17 +41,27 @@ func (s *SortedSet) countScoresBelow(score float64, includesEqual bool) int {
 }
 
 // FindLexicalRange returns the ranks of the members from minimum to maximum. Redis defines that only if all scores are
-// equal. Otherwise a finite bound refers to the members with the lowest score.
+// equal. The result is also exact if they ascend with the members.
 func (s *SortedSet) FindLexicalRange(minimum, maximum LexicalBound) (Range, error) {
+	return s.findLexicalRange(minimum, maximum, true)
+}
+
+// FindLexicalRangeOfLowestScore is FindLexicalRange under cluster version 1, where a finite bound refers to the members with the lowest score.
+func (s *SortedSet) FindLexicalRangeOfLowestScore(minimum, maximum LexicalBound) (Range, error) {
+	return s.findLexicalRange(minimum, maximum, false)
+}
+
+func (s *SortedSet) findLexicalRange(minimum, maximum LexicalBound, searchesAllScores bool) (Range, error) {
 	if !s.getScoreTree().SeekRank(0) {
 		return Range{}, s.forest.GetError()
 	}
 	sortKey := s.getScoreTree().GetEntry().GetSortKey()
-	start, end := s.countMembersBelow(sortKey, minimum, minimum.IsExclusive), s.countMembersBelow(sortKey, maximum, !maximum.IsExclusive)
+	start := s.countMembersBelow(sortKey, minimum, minimum.IsExclusive, searchesAllScores)
+	end := s.countMembersBelow(sortKey, maximum, !maximum.IsExclusive, searchesAllScores)
 	return Range{start, max(start, end)}, s.forest.GetError()
 }
 
-func (s *SortedSet) countMembersBelow(sortKey uint64, bound LexicalBound, includesEqual bool) int {
+func (s *SortedSet) countMembersBelow(sortKey uint64, bound LexicalBound, includesEqual, searchesAllScores bool) int {
 	switch {
 	case bound.Infinity < 0:
 		return 0
@@ -60,7 +72,16 @@ func (s *SortedSet) countMembersBelow(sortKey uint64, bound LexicalBound, includ
 	if isFound && includesEqual {
 		rank++
 	}
-	return rank
+	if !searchesAllScores || isFound || !s.getScoreTree().SeekRank(rank) || s.getScoreTree().GetEntry().GetSortKey() == sortKey {
+		return rank
+	}
+	return rank + sort.Search(s.GetCount()-rank, func(offset int) bool {
+		if !s.getScoreTree().SeekRank(rank + offset) {
+			return true // The forest has the error.
+		}
+		comparison := bytes.Compare(s.getScoreTree().GetEntry().LoadName(), bound.Member)
+		return comparison > 0 || comparison == 0 && !includesEqual
+	})
 }
 
 func (s *SortedSet) visitEntry(entry btree.Entry, visit func(member []byte, score float64) bool) bool {

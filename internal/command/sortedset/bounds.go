@@ -69,6 +69,9 @@ func (k boundKind) openRange(tx registry.Transaction, key, minimum, maximum []by
 	case byScore:
 		return openBoundedRange(tx, key, minimum, maximum, parseScoreBound, (*collection.SortedSet).FindScoreRange)
 	case byMember:
+		if tx.GetClusterVersion() < 2 {
+			return openBoundedRange(tx, key, minimum, maximum, parseLexicalBound, (*collection.SortedSet).FindLexicalRangeOfLowestScore)
+		}
 		return openBoundedRange(tx, key, minimum, maximum, parseLexicalBound, (*collection.SortedSet).FindLexicalRange)
 	}
 	requested, err := registry.ParseIndexRange(minimum, maximum)
