@@ -97,6 +97,12 @@ func (e *entry) LoadValue() []byte {
 	return make([]byte, e.GetLength())
 }
 
+// OverwriteValue counts toward maxCopiedBytes.
+func (e *entry) OverwriteValue(value []byte) {
+	e.executor.copiedBytes += len(value)
+	e.overwriteValue(slices.Clip(value))
+}
+
 // UpdateValue counts toward maxCopiedBytes.
 func (e *entry) UpdateValue(value []byte) {
 	e.executor.copiedBytes += len(value)

@@ -1,7 +1,9 @@
 package command
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"math/big"
 	"slices"
@@ -20,7 +22,11 @@ const (
 	maxWriteCounters = rowformat.MaxRefunds * MaxWriteKeys
 	// maxSumBytes is the length of the lowest 128-bit integer, which no sum of fewer than 2^64 refunds exceeds.
 	maxSumBytes = 40
+	// maxCounterBytes bounds a counter with a fraction or over 64 bits, before its refunds.
+	maxCounterBytes = 128
 )
+
+var errCounterValue = fmt.Errorf("ERR a counter of ONEXPIRE must be a decimal number of at most %d bytes, such as 12 or -0.5", maxCounterBytes)
 
 // iterateUnlistedCounters yields each counter of an ONEXPIRE that does not name it by its index in the keyTable.
 // iterateKeys may lack those.
@@ -90,7 +96,12 @@ func (x *executor) bindCounter(i *registry.Instruction) (rowformat.Incarnation, 
 	if counter.Type != rowformat.TypeString {
 		return 0, registry.ErrWrongType
 	}
-	value, _ := counter.GetInteger()
+	value, isInteger := counter.GetInteger()
+	if !isInteger && x.GetClusterVersion() >= 2 {
+		if sum, _ := counter.parseDecimalValue(maxCounterBytes); sum == nil {
+			return 0, errCounterValue
+		}
+	}
 	if _, isExact := integer.AddSaturating(value, i.Amount); !isExact {
 		return 0, registry.ErrOverflow
 	}
@@ -136,23 +147,59 @@ func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Millis
 			sum, _ := integer.AddSaturating(current, r.Amount)
 			counter.UpdateInteger(sum)
 			counter.ReportEvent(feed.ClassString, "incrby")
+		} else if x.GetClusterVersion() >= 2 {
+			x.addExactly(counter, r.Amount)
 		}
 	}
 }
 
 // addExactly lets the sum exceed 64 bits, so that it is the same in every order of the refunds. It leaves a value
-// unchanged that is not an integer in canonical form.
+// unchanged that is not a decimal number in canonical form.
 func (x *executor) addExactly(counter *entry, amount int64) {
 	current, isInteger := counter.GetInteger()
 	if sum, isExact := integer.AddSaturating(current, amount); isInteger && isExact {
 		counter.UpdateInteger(sum)
 		counter.ReportEvent(feed.ClassString, "incrby")
-	} else if counter.GetLength() <= maxSumBytes {
-		if value, isValid := new(big.Int).SetString(string(counter.Value), 10); isValid && value.String() == string(counter.Value) {
-			counter.updateValue(slices.Clip(value.Add(value, big.NewInt(amount)).Append(nil, 10)))
-			counter.ReportEvent(feed.ClassString, "incrby")
+		return
+	}
+	value, fractionLength := counter.parseDecimalValue(maxCounterBytes + maxSumBytes)
+	if value != nil && (x.GetClusterVersion() >= 2 || fractionLength == 0 && counter.GetLength() <= maxSumBytes) {
+		counter.updateValue(slices.Clip([]byte(value.Add(value, new(big.Rat).SetInt64(amount)).FloatString(fractionLength))))
+		counter.ReportEvent(feed.ClassString, "incrby")
+	}
+}
+
+// parseDecimalValue is parseDecimal for a string of at most maxBytes, which must be below minLargeValueBytes.
+func (e *entry) parseDecimalValue(maxBytes int) (value *big.Rat, fractionLength int) {
+	if e.Type != rowformat.TypeString || e.GetLength() > maxBytes {
+		return nil, 0
+	}
+	return parseDecimal(e.Value)
+}
+
+// parseDecimal returns nil unless text has only digits, an optional minus sign and an optional fraction, and no leading zero.
+func parseDecimal(text []byte) (value *big.Rat, fractionLength int) {
+	if len(bytes.TrimLeft(text, "-.0123456789")) > 0 { // An exponent could take unbounded time.
+		return nil, 0
+	}
+	_, fraction, _ := bytes.Cut(text, []byte("."))
+	if value, isValid := new(big.Rat).SetString(string(text)); isValid && value.FloatString(len(fraction)) == string(text) {
+		return value, len(fraction)
+	}
+	return nil, 0
+}
+
+// CheckCounterValue implements registry.Key.
+func (e *entry) CheckCounterValue(value []byte) error {
+	if e.Incarnation == 0 || e.executor.GetClusterVersion() < 2 {
+		return nil
+	}
+	if len(value) <= maxCounterBytes {
+		if parsed, _ := parseDecimal(value); parsed != nil {
+			return nil
 		}
 	}
+	return errCounterValue
 }
 
 // loadCounter returns nil if key is undeclared. A counter whose deadline is before refundTime expires first, with its own

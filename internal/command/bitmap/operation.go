@@ -87,8 +87,11 @@ func runOperation(tx registry.Transaction, arguments [][]byte) error {
 		result[index] = selected.computeByte(summary)
 	}
 	destination := tx.LoadKey(arguments[2])
-	if destination.RemoveValue(); len(result) > 0 {
-		destination.UpdateValue(result)
+	if len(result) == 0 || tx.GetClusterVersion() < 2 {
+		destination.RemoveValue()
+	}
+	if len(result) > 0 {
+		destination.OverwriteValue(result)
 		destination.ReportEvent(feed.ClassString, "set")
 	}
 	destination.ReportRemoval()

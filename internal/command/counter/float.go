@@ -50,6 +50,9 @@ func runFloatIncrement(tx registry.Transaction, arguments [][]byte) error {
 		}
 	}
 	text, err := AddLongDoubles(current, increment)
+	if err == nil {
+		err = key.CheckCounterValue(text)
+	}
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,10 @@ type Key interface {
 
 	// UpdateValue replaces or creates the value, and keeps the deadline and the refunds.
 	UpdateValue(value []byte)
+	// OverwriteValue replaces the key as a plain SET does: it drops the deadline and the refunds, and stays the counter of other keys' refunds.
+	OverwriteValue(value []byte)
+	// CheckCounterValue returns an error if the key is a counter of ONEXPIRE, and no refund could be added to value.
+	CheckCounterValue(value []byte) error
 	// UpdateInteger is UpdateValue with the decimal form of value.
 	UpdateInteger(value int64)
 	AppendValue(suffix []byte)
