@@ -149,7 +149,7 @@ func (x *executor) convertCollectionError(err error) error {
 	case errors.Is(err, btree.ErrCorrupt):
 		x.failure = err
 	case errors.Is(err, collection.ErrTooLarge), errors.Is(err, collection.ErrFull):
-		return registry.Refuse(fmt.Errorf("ERR %w", err))
+		return registry.MarkLimit(fmt.Errorf("ERR %w", err))
 	}
 	return err
 }

@@ -15,29 +15,31 @@ import (
 // A ScriptCache holds at most maxCachedScriptBytes of sources, counting cachedScriptOverheadBytes more for each.
 const maxCachedScriptBytes, cachedScriptOverheadBytes = 4 << 20, 512
 
+// maxCompiledScriptBytes bounds the compiled forms in a ScriptCache, which can be over 100 times as large as their sources.
+const maxCompiledScriptBytes = 8 << 20
+
 type cachedScript struct {
-	source   []byte
-	compiled *script.Script
+	source []byte
+	digest string
+	// compiled is nil while it is not in compiledQueue.
+	compiled atomic.Pointer[script.Script]
 	// needsSlot is set once a run has accessed a key outside KEYS.
 	needsSlot atomic.Bool
 }
 
-// ScriptCache holds compiled scripts, and evicts them in insertion order. It is safe for concurrent use.
+// ScriptCache holds sources and their compiled forms, and evicts each in insertion order. It is safe for concurrent use.
 // The zero value is empty, and LoadScript and FindSource treat nil as a cache of capacity 0.
 type ScriptCache struct {
-	mutex              sync.RWMutex
-	bySource, byDigest map[string]*cachedScript
-	evictionQueue      []*cachedScript
-	byteCount          int
+	mutex                        sync.RWMutex
+	bySource, byDigest           map[string]*cachedScript
+	evictionQueue, compiledQueue []*cachedScript
+	byteCount, compiledBytes     int
 }
 
 // LoadScript returns the compiled form of source, and caches it. The text of an error is the RESP error to send.
 func (c *ScriptCache) LoadScript(source []byte) (*script.Script, error) {
-	cached, err := c.loadEntry(source)
-	if err != nil {
-		return nil, err
-	}
-	return cached.compiled, nil
+	_, compiled, err := c.loadEntry(source)
+	return compiled, err
 }
 
 // findEntry returns nil unless source is cached.
@@ -47,43 +49,62 @@ func (c *ScriptCache) findEntry(source []byte) *cachedScript {
 	return c.bySource[string(source)]
 }
 
-func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, error) {
+func (c *ScriptCache) loadEntry(source []byte) (*cachedScript, *script.Script, error) {
 	if c == nil {
 		c = new(ScriptCache)
 	}
-	cached := c.findEntry(source)
-	if cached != nil {
-		return cached, nil
+	if cached := c.findEntry(source); cached != nil {
+		if compiled := cached.compiled.Load(); compiled != nil {
+			return cached, compiled, nil
+		}
 	}
 	if len(source) > rowformat.MaxValueBytes {
-		return nil, registry.ErrValueTooLarge
+		return nil, nil, registry.ErrValueTooLarge
 	}
 	compiled, err := script.CompileSource(string(source))
 	if err != nil {
-		return nil, fmt.Errorf("ERR %s", lineBreakReplacer.Replace(err.Error()))
+		return nil, nil, fmt.Errorf("ERR %s", lineBreakReplacer.Replace(err.Error()))
 	}
-	cached = &cachedScript{source: bytes.Clone(source), compiled: compiled}
-	c.insertScript(cached)
-	return cached, nil
-}
-
-func (c *ScriptCache) insertScript(added *cachedScript) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	cached := c.insertSourceLocked(source, compiled.Digest)
+	c.insertCompiledLocked(cached, compiled)
+	return cached, compiled, nil
+}
+
+func (c *ScriptCache) insertSourceLocked(source []byte, digest string) *cachedScript {
 	if c.bySource == nil {
 		c.bySource, c.byDigest = map[string]*cachedScript{}, map[string]*cachedScript{}
-	} else if c.bySource[string(added.source)] != nil {
-		return
+	} else if cached := c.bySource[string(source)]; cached != nil {
+		return cached
 	}
-	c.bySource[string(added.source)], c.byDigest[added.compiled.Digest] = added, added
+	added := &cachedScript{source: bytes.Clone(source), digest: digest}
+	c.bySource[string(source)], c.byDigest[digest] = added, added
 	c.evictionQueue = append(c.evictionQueue, added)
-	for c.byteCount += len(added.source) + cachedScriptOverheadBytes; c.byteCount > maxCachedScriptBytes; {
-		oldest := c.evictionQueue[0]
-		c.evictionQueue[0], c.evictionQueue = nil, c.evictionQueue[1:]
+	for c.byteCount += len(source) + cachedScriptOverheadBytes; c.byteCount > maxCachedScriptBytes; {
+		oldest := popOldestScript(&c.evictionQueue)
 		c.byteCount -= len(oldest.source) + cachedScriptOverheadBytes
 		delete(c.bySource, string(oldest.source))
-		delete(c.byDigest, oldest.compiled.Digest)
+		delete(c.byDigest, oldest.digest)
 	}
+	return added
+}
+
+// insertCompiledLocked keeps the latest script even if it exceeds maxCompiledScriptBytes by itself.
+func (c *ScriptCache) insertCompiledLocked(cached *cachedScript, compiled *script.Script) {
+	if !cached.compiled.CompareAndSwap(nil, compiled) {
+		return
+	}
+	c.compiledQueue = append(c.compiledQueue, cached)
+	for c.compiledBytes += compiled.EstimateBytes(); c.compiledBytes > maxCompiledScriptBytes && len(c.compiledQueue) > 1; {
+		c.compiledBytes -= popOldestScript(&c.compiledQueue).compiled.Swap(nil).EstimateBytes()
+	}
+}
+
+func popOldestScript(queue *[]*cachedScript) *cachedScript {
+	oldest := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return oldest
 }
 
 // FindSource returns the source whose SHA-1 is digest, in hexadecimal of either case. The caller must not modify it.
@@ -103,7 +124,7 @@ func (c *ScriptCache) FindSource(digest []byte) (source []byte, isCached bool) {
 func (c *ScriptCache) RemoveScripts() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.bySource, c.byDigest, c.evictionQueue, c.byteCount = nil, nil, nil, 0
+	c.bySource, c.byDigest, c.evictionQueue, c.compiledQueue, c.byteCount, c.compiledBytes = nil, nil, nil, nil, 0, 0
 }
 
 // lineBreakReplacer keeps a syntax error, which quotes the source, on one line.

@@ -66,7 +66,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	if x.scripts.abortError != nil {
 		return x.scripts.abortError
 	}
-	cached, err := executedScripts.loadEntry(arguments[1])
+	cached, compiled, err := executedScripts.loadEntry(arguments[1])
 	if err != nil {
 		return err
 	}
@@ -74,10 +74,10 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if cached.compiled.HasShebang && cached.compiled.Flags&script.FlagNoWrites == 0 && hasTrait(x.caller, registry.TraitReadOnly) {
+	if compiled.HasShebang && compiled.Flags&script.FlagNoWrites == 0 && hasTrait(x.caller, registry.TraitReadOnly) {
 		return errScriptWriteFlag
 	}
-	reply, err := x.runScript(cached, keys, scriptArguments)
+	reply, err := x.runScript(cached, compiled, keys, scriptArguments)
 	switch {
 	case err == nil:
 		x.reply.BulkBytes += len(reply)
@@ -95,10 +95,10 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 	return err
 }
 
-func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (reply []byte, err error) {
+func (x *executor) runScript(cached *cachedScript, compiled *script.Script, keys, arguments [][]byte) (reply []byte, err error) {
 	h := scriptHostPool.Get().(*scriptHost)
 	h.executor, h.callCount, h.needsSlot = x, 0, false
-	h.isReadOnly = cached.compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
+	h.isReadOnly = compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
 	h.setKeys(keys)
 	h.setPermissions(&x.program.permissions, &x.scripts, x.GetClusterVersion() >= 2)
 
@@ -107,7 +107,7 @@ func (x *executor) runScript(cached *cachedScript, keys, arguments [][]byte) (re
 	if x.isReading {
 		seed = uint64(x.now.earliest)
 	}
-	reply, err = h.runner.RunScript(nil, cached.compiled, &script.Invocation{
+	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),
 		Limits: script.Limits{Steps: maxScriptSteps - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
 	})
@@ -161,11 +161,14 @@ func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
 	if err := h.admitKeys(spec, arguments); err != nil {
 		return nil, err
 	}
-	switch reply = x.Call(arguments); {
+	reply, limitError := x.runCall(arguments)
+	switch {
 	case x.copiedBytes > maxCopiedBytes:
 		return nil, errCopiedSize
 	case bytes.Equal(reply, oversizedCallReply): // The runner cannot charge for the discarded reply.
 		return nil, errReplySize
+	case limitError != nil && x.GetClusterVersion() >= 2:
+		return nil, limitError
 	}
 	return reply, nil
 }

@@ -40,7 +40,7 @@ type tokenProbe struct {
 // findScriptToken returns the token that the script of a valid EVAL names if all keys are absent. It runs the script up
 // to its TOKEN call or its first write. Execution reports any error.
 func findScriptToken(arguments [][]byte, options Options) (token registry.Token, hasToken bool) {
-	cached, err := options.Scripts.loadEntry(arguments[1])
+	compiled, err := options.Scripts.LoadScript(arguments[1])
 	if err != nil {
 		return token, false
 	}
@@ -50,7 +50,7 @@ func findScriptToken(arguments [][]byte, options Options) (token registry.Token,
 	keys, scriptArguments, _ := splitCallKeys(arguments)
 	probe.setKeys(keys)
 	probe.setPermissions(options.Permissions, new(scriptTotals), true)
-	_, _ = probe.runner.RunScript(nil, cached.compiled, &script.Invocation{
+	_, _ = probe.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: scriptArguments, Host: &probe,
 		Limits: script.Limits{Steps: maxProbeSteps, MemoryBytes: maxScriptMemoryBytes, CallDepth: maxScriptCallDepth},
 	})

@@ -108,18 +108,26 @@ func (x *executor) LoadKey(name []byte) registry.Key { return x.loadEntry(name) 
 
 // Call implements registry.Transaction.
 func (x *executor) Call(arguments [][]byte) (reply []byte) {
+	reply, _ = x.runCall(arguments)
+	return reply
+}
+
+// runCall is Call, and also returns the error of the reply if that is one for a limit.
+func (x *executor) runCall(arguments [][]byte) (reply []byte, limitError error) {
 	called, err := x.prepareCall(arguments)
-	if err != nil {
-		return registry.EncodeError(err)
+	if registry.IsLimit(err) {
+		return registry.EncodeError(err), err
+	} else if err != nil {
+		return registry.EncodeError(err), nil
 	}
 	outerReply := x.reply
 	x.reply = registry.Reply{}
 	x.runInstruction(&called)
-	if reply = x.reply.Buffer; x.reply.IsOversized() {
+	if reply, limitError = x.reply.Buffer, x.reply.LimitError; x.reply.IsOversized() {
 		reply = registry.EncodeError(errReplySize)
 	}
 	x.reply = outerReply
-	return reply
+	return reply, limitError
 }
 
 // prepareCall parses a copy of arguments, and loads the command's keys.

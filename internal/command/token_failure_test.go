@@ -42,7 +42,7 @@ func TestDuplicateOfWriteOverLimitCannotCommitOnceSettled(t *testing.T) {
 }
 
 func TestScriptThatCatchesALimitErrorRunsOnce(t *testing.T) {
-	database := newDatabase(t)
+	database := newFourthReleaseDatabase(t) // Later payloads cannot catch it.
 	database.runScript("SET {s}a " + strings.Repeat("v", rowformat.MaxValueBytes))
 	const call = "ONCE t EVAL redis.pcall('APPEND',KEYS[1],'x')return(redis.call('INCR',KEYS[2])) 2 {s}a {s}count => :1"
 	database.runScript(strings.Join([]string{call, "SET {s}a v", call, "GET {s}a => v", "GET {s}count => 1"}, "\n"))

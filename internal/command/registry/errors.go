@@ -33,7 +33,20 @@ func IsRefusal(err error) bool {
 
 // NewLimitError returns the refusal for a limit.
 func NewLimitError(subject string, limit int, unit string) error {
-	return Refuse(fmt.Errorf("ERR %s exceeds the limit of %d %s", subject, limit, unit))
+	return MarkLimit(fmt.Errorf("ERR %s exceeds the limit of %d %s", subject, limit, unit))
+}
+
+type limitError struct{ error }
+
+func (e limitError) Unwrap() error { return e.error }
+
+// MarkLimit is Refuse for a limit that Redis lacks. Such an error also undoes a script.
+func MarkLimit(err error) error { return limitError{error: Refuse(err)} }
+
+// IsLimit reports whether err is or wraps a result of MarkLimit.
+func IsLimit(err error) bool {
+	_, isLimit := errors.AsType[limitError](err)
+	return isLimit
 }
 
 // NewUnsupportedOptionError returns the refusal for an option of Redis that is not implemented.

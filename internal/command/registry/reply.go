@@ -25,6 +25,8 @@ type Reply struct {
 	FirstError []byte
 	// HasRefusal is set by an error for a limit or a bad argument.
 	HasRefusal bool
+	// LimitError is the latest error for a limit.
+	LimitError error
 }
 
 // ClearBuffer discards what was written.
@@ -54,7 +56,9 @@ func (w *Reply) WriteEncoded(reply []byte) {
 
 // WriteError writes an error reply.
 func (w *Reply) WriteError(err error) {
-	w.HasRefusal = w.HasRefusal || IsRefusal(err)
+	if w.HasRefusal = w.HasRefusal || IsRefusal(err); IsLimit(err) {
+		w.LimitError = err
+	}
 	w.WriteEncoded(EncodeError(err))
 }
 

@@ -36,8 +36,16 @@ type Script struct {
 	HasShebang bool
 	// Flags are for the host to enforce.
 	Flags Flags
+	// CompileSteps is the cost of the compilation.
+	CompileSteps int
 
 	prototype *lua.Prototype
+}
+
+// EstimateBytes returns about the most memory that a script with this cost of compilation retains.
+func (s *Script) EstimateBytes() int {
+	const bytesPerStep, overheadBytes = 3, 512
+	return overheadBytes + bytesPerStep*s.CompileSteps
 }
 
 // CompileSource compiles a script. The text of an error is that of Redis's error reply, without the code "ERR".
@@ -56,7 +64,7 @@ func CompileSource(source string) (*Script, error) {
 		}
 		source = source[len(line):]
 	}
-	if compiled.prototype, err = lua.CompileChunk(source, "@user_script", compileStepLimit); err != nil {
+	if compiled.prototype, compiled.CompileSteps, err = lua.CompileChunk(source, "@user_script", compileStepLimit); err != nil {
 		return nil, fmt.Errorf("Error compiling script (new function): %w", err)
 	}
 	return compiled, nil

@@ -49,8 +49,10 @@ func abbreviateChunkName(name string, size int) string {
 
 // CompileChunk compiles source. A name that starts with "@" or "=" appears in error messages without that prefix.
 // It returns ErrStepLimit if the compilation costs more than stepLimit.
-func CompileChunk(source, name string, stepLimit int) (*Prototype, error) {
-	return compileWithBudget(source, name, &stepLimit)
+func CompileChunk(source, name string, stepLimit int) (prototype *Prototype, stepCount int, err error) {
+	remainingSteps := stepLimit
+	prototype, err = compileWithBudget(source, name, &remainingSteps)
+	return prototype, stepLimit - remainingSteps, err
 }
 
 // LoadChunk is CompileChunk within a run, which it charges.
