@@ -9,7 +9,7 @@ var permissionMutations = []mutation{
 		"return k.CheckCommand(target, token.Command)", "_ = target",
 		"command.TestEveryDeclaredKeyOfEveryCommandIsChecked"},
 	{"permissions: a script accesses any undeclared key", "command/eval_slot.go",
-		"h.executor.program.permissions.CheckCommand(", "new(KeyPermissions).CheckCommand(",
+		"h.permissions.CheckCommand(", "new(KeyPermissions).CheckCommand(",
 		"command.TestScriptsObeyThePatternsInTheirPayload"},
 	{"permissions: EXEC ignores a reload", "frontend/server/key_permissions.go",
 		"c.transaction.needsKeyCheck = true", "c.transaction.needsKeyCheck = false",
