@@ -31,8 +31,8 @@ func serializeParticipation(c *codec.Coder, p *Participation) {
 // WatchID names the watches of one read of several partitions. It is zero for any other operation.
 type WatchID uint64
 
-// UnwatchedPart is the WatchID of a part that is valid only if its partition has never executed a piece.
-const UnwatchedPart WatchID = 1
+// MinWatchID is the lowest WatchID. Releases up to 05be01f4 use 1 for a part without a watch.
+const MinWatchID WatchID = 2
 
 // HasKeysInSeveralSlots needs an operation with Claims.
 func (o *Operation) HasKeysInSeveralSlots() bool { return len(o.Keys) > 1 && o.Claims.CountSlots() > 1 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -56,29 +57,34 @@ func (p *Partition) startReadWatch(submitted *submission) {
 
 // endReadWatch reports whether a part that has just been evaluated may be inconsistent with the other parts.
 func (p *Partition) endReadWatch(id command.WatchID) (hasChanged bool) {
-	if id == command.UnwatchedPart {
-		return p.HasPieces()
-	}
 	watch, isWatched := p.multiSlot.watches[id]
 	delete(p.multiSlot.watches, id)
 	return !isWatched || p.replica.EndReadWatch(watch.ReadWatch)
 }
 
-// HasPieces implements router.Local.
-func (p *Partition) HasPieces() bool { return p.options.Machine.HasPieces() }
+// checkReadPart makes request, a part of a read of several partitions, reply with ReplyChanged if the other parts may be inconsistent
+// with it. So they may if one of its keys has a tombstone, since their partitions' lower ends may not have passed that.
+func (p *Partition) checkReadPart(request *replica.Request, watch command.WatchID) {
+	var isWithoutTombstone atomic.Bool
+	payload, finish := request.Payload, request.Done
+	request.ObserveRows = func() { isWithoutTombstone.Store(!p.options.Machine.HasTombstone(payload)) }
+	request.Done = func(result replica.Result) {
+		if p.endReadWatch(watch) || !isWithoutTombstone.Load() {
+			result.Reply = router.ReplyChanged.Data
+		}
+		finish(result)
+	}
+}
 
-// interceptResult returns finish, or for an operation on several slots a function that also checks its watch and records its refusal.
+// interceptResult returns finish, or for an operation on several slots a function that also records its refusal.
 // After such a refusal it does so for all operations of the session, since the replica may return those that are sent again.
 func (p *Partition) interceptResult(submitted *submission, finish func(replica.Result)) func(replica.Result) {
 	spansSlots := submitted.operation.Participation != nil || submitted.operation.HasKeysInSeveralSlots()
-	if !spansSlots && submitted.operation.Watch == 0 && p.multiSlot.findRefusals(submitted.session) == nil {
+	if !spansSlots && p.multiSlot.findRefusals(submitted.session) == nil {
 		return finish
 	}
 	session, operation := submitted.session, submitted.operation
 	return func(result replica.Result) {
-		if operation.Watch != 0 && p.endReadWatch(operation.Watch) {
-			result.Reply = router.ReplyChanged.Data
-		}
 		if spansSlots && result.Outcome == replica.OutcomeMoved || result.Outcome == replica.OutcomeReturned {
 			p.recordRefusal(session, &operation)
 		}

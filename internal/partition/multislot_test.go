@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
@@ -9,13 +11,13 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
-	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
-	waitForReply(t, p, "+OK", "SET", "a", "1")
-	expectReply := func(kind command.Kind, watch command.WatchID, expected string) {
+// newPartChecker returns a function that submits "EXISTS a" to p as a watch or a part, and checks its reply.
+func newPartChecker(t *testing.T, p *Partition) func(kind command.Kind, watch command.WatchID, expected string) {
+	return func(kind command.Kind, watch command.WatchID, expected string) {
 		t.Helper()
 		part := compileOperation(t, "EXISTS", "a")
 		part.Kind, part.Watch, part.Claims = kind, watch, slotmap.Table{{First: part.Slot, Last: part.Slot, Version: 1}}
@@ -30,7 +32,32 @@ func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
 			t.Errorf("watch %d: reply %q, expected %q", watch, reply.Data, expected)
 		}
 	}
-	changed := string(router.ReplyChanged.Data)
+}
+
+func TestPartOfReadIsRefusedIfAKeyHasExpiredRecently(t *testing.T) {
+	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
+	// The sweep keeps the tombstone for command.TombstoneRetention, and here for good, since it omits a paused slot.
+	pause := rowformat.NewSweepPauseRow(slotmap.GetSlot([]byte("a")), math.MaxInt64/2)
+	expired := rowformat.Row{
+		StorageKey: rowformat.AppendRecordKey(nil, []byte("a"), order.HashKey([]byte("a"))),
+		Value:      (&rowformat.Record{Tombstone: order.Milliseconds(time.Now().UnixMilli() - 1000)}).AppendTo(nil),
+	}
+	write, err := command.CompileRows([]rowformat.Row{pause, expired}, command.RowOptions{})
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the rows are stored", func() bool {
+		replies := make(chan router.Reply, 1)
+		p.Submit(router.Session{Number: 1}, write, func(reply router.Reply) { replies <- reply })
+		return testutil.ReceiveValue(t, replies).Outcome == replica.OutcomeExecuted
+	})
+	expectReply := newPartChecker(t, p)
+	expectReply(command.KindStaleRead, 2, "+OK\r\n")
+	expectReply(command.KindRead, 2, string(router.ReplyChanged.Data))
+}
+
+func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
+	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
+	waitForReply(t, p, "+OK", "SET", "a", "1")
+	expectReply, changed := newPartChecker(t, p), string(router.ReplyChanged.Data)
 	expectReply(command.KindStaleRead, 2, "+OK\r\n")
 	expectReply(command.KindStaleRead, 3, "+OK\r\n")
 	waitForReply(t, p, "+OK", "SET", "b", "1")
@@ -38,17 +65,7 @@ func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
 	waitForReply(t, p, "+OK", "SET", "a", "2")
 	expectReply(command.KindRead, 3, changed)
 	expectReply(command.KindRead, 4, changed)
-
-	expectReply(command.KindRead, command.UnwatchedPart, ":1\r\n")
-	write := compileOperation(t, "SET", "c", "1")
-	pieces := make([]command.Operation, 2)
-	command.ConvertToPieces(pieces, &write, 1)
-	payload, _ := command.AddTimeBounds(order.NewInstant(1), pieces[0].Payload)
-	testutil.RequireNoError(t, p.callOnLoop(t.Context(), func() error {
-		p.options.Machine.ExecutePiece(order.Position{Epoch: 1 << 30}, nil, payload, make([][]byte, 2), false)
-		return nil
-	}))
-	expectReply(command.KindRead, command.UnwatchedPart, changed)
+	expectReply(command.KindRead, command.MinWatchID-1, changed)
 }
 
 func TestSuccessorsOfARefusedPieceAreReturnedUntilTheirFlowHasDrained(t *testing.T) {

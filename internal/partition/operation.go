@@ -148,7 +148,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	started.localCost, started.costClass = submitted.getLocalCost(), operation.CostClass
 	p.admission.localCost += started.localCost
 	p.recordStart(operation)
-	p.replica.Submit(p.now, replica.Request{
+	request := replica.Request{
 		Session:  replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
 		IsRead:   !isWrite,
 		Keys:     operation.Keys,
@@ -162,7 +162,11 @@ func (p *Partition) startOperation(submitted *submission) {
 		IsReturnable:      true,
 		IsAbandoned:       operation.IsAbandoned,
 		Transaction:       convertParticipation(operation.Participation),
-	})
+	}
+	if operation.Watch != 0 {
+		p.checkReadPart(&request, operation.Watch)
+	}
+	p.replica.Submit(p.now, request)
 }
 
 func convertParticipation(participation *command.Participation) *replica.Transaction {

@@ -25,8 +25,8 @@ A pipelined read is sent once instead of twice. If a successor has run anyway, t
 | --- | --- |
 | Always a read-only transaction | Not built. Every value is stored as an input row at every site, and local reads are lost |
 | Fall back only if a piece has changed a key | Not built. It never shows half, but two readers can see two one-slot writes in opposite orders |
-| Always start watches first | Not built. A cluster without transactions would pay a hop, and a second round trip on busy keys |
-| **Watches once the cluster has a transaction on several slots** | Chosen. Routers spread that flag in their headers, and a partition that has executed a piece refuses a read without a watch |
+| **Always start watches first** | Chosen [later](../bugs/reads-across-partitions-were-no-snapshot.md). A cluster without transactions pays a hop, and a second round trip on busy keys |
+| Watches once the cluster has a transaction on several slots | Chosen up to 05be01f4. Routers spread that flag in their headers, and a partition that has executed a piece refuses a read without a watch |
 
 An `MGET` of three partitions took 128.7 ms, and one of one slot 127.1 ms, on ring7.
 

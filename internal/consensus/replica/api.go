@@ -215,6 +215,9 @@ type Request struct {
 	isCollection bool
 	// IsAbandoned, unless it is nil, is called before each attempt. If it reports true, the request gets OutcomeReturned.
 	IsAbandoned func() bool
+	// ObserveRows, unless it is nil, is called directly after each Read or Execute of the payload, and may read the machine's rows.
+	// It may be called during RunBatch.
+	ObserveRows func()
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table

@@ -30,9 +30,13 @@ func (r *Replica) addTask(p *proposal) {
 	if r.executor.highestBatched.IsBefore(p.getPosition()) {
 		r.executor.highestBatched = p.getPosition()
 	}
+	var observeRows func()
+	if p.request != nil {
+		observeRows = p.request.ObserveRows
+	}
 	r.executor.nextWork.tasks = append(r.executor.nextWork.tasks, task{
 		proposal: p, position: p.getPosition(), keys: p.keys, payload: p.getCommand(), needsReply: p.request != nil, isMeasured: p.request != nil && p.request.IsMeasured,
-		piece: piece, isCollection: p.isCollection,
+		piece: piece, isCollection: p.isCollection, observeRows: observeRows,
 	})
 	if piece != nil && !piece.isDequeued { // Rule X5.
 		p.isInBatch = true

@@ -33,6 +33,8 @@ type task struct {
 	usage      Usage
 	reply      []byte
 	undeclared []order.KeyHash
+	// observeRows is that of the request, or nil.
+	observeRows func()
 	// hasChangedRows can be true for a read too, which removes expired keys.
 	hasChangedRows bool
 	// isCollection marks a task that only finishTask applies.
@@ -175,7 +177,9 @@ func (x *executor) runTask(t *task) bool {
 	} else {
 		t.reply, t.undeclared = x.machine.Execute(t.position, t.keys, t.payload, t.needsReply)
 	}
-	t.usage = x.measureUsage(t.isMeasured, start)
+	if t.usage = x.measureUsage(t.isMeasured, start); t.observeRows != nil {
+		t.observeRows()
+	}
 	t.hasChangedRows = x.machine.GetChangeCount() != changeCount
 	b.executedCount++
 	b.needsPause = x.slicer.shouldPause(b.sliceEnd)

@@ -366,7 +366,7 @@ func (r *Replica) tryRead(w waitingRead) bool {
 		r.writeCheckpoint()
 	}
 	start := r.executor.measureUsage(q.IsMeasured, Usage{})
-	reply, ok := r.executor.evaluateRead(q.Payload)
+	reply, ok := r.executor.evaluateRead(q.Payload, q.ObserveRows)
 	q.usage = r.executor.measureUsage(q.IsMeasured, start)
 	r.answerRead(q, reply, ok)
 	return true

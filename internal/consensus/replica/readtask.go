@@ -15,6 +15,7 @@ type readTask struct {
 	hasReply       bool
 	isMeasured     bool
 	usage          Usage
+	observeRows    func()
 }
 
 // addReadTask is tryRead during a batch.
@@ -27,7 +28,7 @@ func (r *Replica) addReadTask(w waitingRead) bool {
 	if status := r.checkRequest(q); status != ClaimValid {
 		return !q.hasUnfinishedPredecessor() && r.refuseRead(q, status)
 	}
-	r.executor.nextWork.reads, q.isInBatch = append(r.executor.nextWork.reads, readTask{waitingRead: w, keys: q.Keys, payload: q.Payload, isMeasured: q.IsMeasured}), true
+	r.executor.nextWork.reads, q.isInBatch = append(r.executor.nextWork.reads, readTask{waitingRead: w, keys: q.Keys, payload: q.Payload, isMeasured: q.IsMeasured, observeRows: q.ObserveRows}), true
 	return true
 }
 
@@ -46,7 +47,7 @@ func (x *executor) runReadTasks() bool {
 				return false
 			}
 			start := x.measureUsage(t.isMeasured, Usage{})
-			t.reply, t.hasReply = x.evaluateRead(t.payload)
+			t.reply, t.hasReply = x.evaluateRead(t.payload, t.observeRows)
 			t.usage = x.measureUsage(t.isMeasured, start)
 			x.batch.evaluatedCount++
 		}
@@ -80,7 +81,10 @@ func (r *Replica) cancelReadTasks(canceled []readTask) {
 	}
 }
 
-func (x *executor) evaluateRead(payload []byte) (reply []byte, ok bool) {
+func (x *executor) evaluateRead(payload []byte, observeRows func()) (reply []byte, ok bool) {
+	if observeRows != nil {
+		defer observeRows()
+	}
 	if x.evaluatedReply != nil && string(payload) == string(x.evaluatedPayload) {
 		return x.evaluatedReply, true
 	}

@@ -52,7 +52,7 @@ func TestPartsOfSplitReadKeepItsDeadlineBehindNewerRequests(t *testing.T) {
 	s.submitLines("GET {d}other")
 	s.expectSent("1:ad", "1:{d}other")
 	s.refuseAsMoved(0)
-	s.expectSent("1:d", "0:a")
+	s.expectSent("[0:a]", "[1:d]")
 	s.now = RequestTimeout
 	s.runTick()
 	s.expectReply("MGET a d", "-NOQUORUM")

@@ -329,6 +329,8 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 	laterKeys := map[order.KeyHash]bool{}
 	for _, r := range slices.Backward(requests) {
 		isOvertaken := slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool { return laterKeys[key] })
+		// The other pieces of a read-only transaction may answer it, with this one's keys at its first position.
+		isLostPiece := r.transaction != nil && r.state == stateOutstanding && r.number < firstUnsentNumber
 		switch {
 		case r.state == stateReturned && isOvertaken:
 			c.answerRequest(r, r.getReturnRefusal())
@@ -340,7 +342,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			f.removeFromRoute(r)
 			r.state = stateWaiting
 		}
-		if r.state == stateAnswered && !r.isMoved && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
+		if isLostPiece || r.state == stateAnswered && !r.isMoved && r.operation.Kind != command.KindStaleRead { // A stale read never waits for earlier operations.
 			for _, key := range listRecordedKeys(&r.operation) {
 				laterKeys[key] = true
 			}

@@ -94,7 +94,7 @@ func (c *core) advanceHold(h *hold) {
 	slices.SortStableFunc(h.tasks, func(a, b task) int { return cmp.Compare(a.index, b.index) })
 	for index := range h.tasks {
 		c.requestBytes -= getChargedBytes(&h.tasks[index].operation)
-		c.routeTask(h.session, &h.tasks[index])
+		c.routeTaskAgain(h.session, &h.tasks[index])
 	}
 }
 

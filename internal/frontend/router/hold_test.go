@@ -78,6 +78,15 @@ func (s *slotScript) answerSent(index int, reply string) {
 	s.sent[index].done(NewExecutedReply([]byte(reply)))
 }
 
+// answerWatches is expectSent for the starts of watches, which it then confirms.
+func (s *slotScript) answerWatches(expected ...string) {
+	s.t.Helper()
+	s.expectSent(expected...)
+	for _, watch := range s.sent[len(s.sent)-len(expected):] {
+		watch.done(replyOK)
+	}
+}
+
 func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(NewMovedReply(moveKey("a", 0))) }
 
 func (s *slotScript) expectReply(line, prefix string) {
@@ -135,12 +144,13 @@ func TestNewHintWaitsForOperationsAtFormerOwner(t *testing.T) {
 func TestReadIsSplitAgainWhenOneOfItsSlotsMoves(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("MGET a b d a")
+	s.answerWatches("0:b?", "1:ada?")
 	s.expectSent("0:b", "1:ada")
-	s.refuseAsMoved(1)
-	s.expectSent("1:d", "0:aa")
-	s.answerSent(3, "*2\r\n+a\r\n+a\r\n")
-	s.answerSent(0, "*1\r\n+b\r\n")
-	s.answerSent(2, "*1\r\n+d\r\n")
+	s.refuseAsMoved(3)
+	s.expectSent("[0:aba]", "[1:d]")
+	s.answerSent(2, "*1\r\n+old\r\n")
+	s.answerSent(4, "*4\r\n+a\r\n+b\r\n+d\r\n+a\r\n")
+	s.answerSent(5, "*4\r\n+a\r\n+b\r\n+d\r\n+a\r\n")
 	s.expectReply("MGET a b d a", "*4\r\n+a\r\n+b\r\n+d\r\n+a\r\n")
 	s.expectIdle()
 }
@@ -168,8 +178,8 @@ func TestReadOfSeveralSlotsSurvivesMoveBesideOtherCommands(t *testing.T) {
 			[]func(int){s.refuseAsMoved, s.refuseAsMoved, func(index int) { s.answerSent(index, "+early\r\n") }, s.returnSent}[index](index)
 			s.runDeferredSteps()
 		}
-		s.expectSent("0:a=1", "1:d", "0:aa", "1:d", "1:d=2")
-		for index, reply := range []string{"+OK\r\n", "*1\r\n+d\r\n", "*2\r\n+a\r\n+a\r\n", "+d\r\n", "+OK\r\n"} {
+		s.expectSent("0:a=1", "[0:aa]", "[1:d]", "1:d", "1:d=2")
+		for index, reply := range []string{"+OK\r\n", "*3\r\n+a\r\n+d\r\n+a\r\n", "*3\r\n+a\r\n+d\r\n+a\r\n", "+d\r\n", "+OK\r\n"} {
 			s.answerSent(4+index, reply)
 		}
 		s.expectReply("MGET a d a", "*3\r\n+a\r\n+d\r\n+a\r\n")
@@ -200,6 +210,13 @@ func TestRepliesOfPartsAreMerged(t *testing.T) {
 	} {
 		s := newSlotScript(t)
 		s.submitLines(test.line)
+		if test.line != "DBSIZE" {
+			for _, watch := range s.submissions {
+				watch.done(replyOK)
+			}
+			s.submissions = nil
+			s.runDeferredSteps()
+		}
 		s.sent = s.submissions
 		s.answerSent(0, test.first)
 		s.answerSent(1, test.second)
@@ -211,12 +228,12 @@ func TestOperationWaitsForKnownOwnerThenIsRefused(t *testing.T) {
 	s := newSlotScript(t)
 	s.mergeTable(moveKey("a", 7).Merge(moveKey("d", 7)))
 	s.submitLines("SET a 1", "MGET a b", "SET d 2")
-	s.expectSent("0:b")
+	s.expectSent()
 	returned := moveKey("a", 1)
 	returned[0].Version++
 	s.mergeTable(returned)
 	s.advanceHolds()
-	s.expectSent("1:a=1", "1:a")
+	s.expectSent("1:a=1", "[0:b]", "[1:a]")
 	s.now += RequestTimeout - MinExecutionTime
 	s.expireHolds()
 	s.expectReply("SET d 2", "-NOQUORUM")

@@ -211,9 +211,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	if len(received.served) > 0 {
 		l.served = append(l.served[:0], received.served...)
 	}
-	if c.recordKeyCounts(received.keyCounts); received.hasTransactions {
-		c.recordTransactions()
-	}
+	c.recordKeyCounts(received.keyCounts)
 }
 
 func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Duration) {

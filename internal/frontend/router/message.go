@@ -49,8 +49,6 @@ type header struct {
 	isReceiving bool
 	// isInUse is set if the sender needs the receiver's heartbeats.
 	isInUse bool
-	// hasTransactions is the sender's slotRouting.hasTransactions.
-	hasTransactions bool
 	// heartbeatInterval is the time within which the next message follows.
 	heartbeatInterval time.Duration
 	// The sender accepts requests that echo leaseExpiry until its own clock reaches that value,
@@ -78,7 +76,8 @@ func serializeHeader(c *codec.Coder, h *header) {
 	codec.Fixed(c, &h.receiverToken)
 	codec.Unsigned(c, &h.sequence)
 	codec.Bool(c, &h.isReceiving)
-	codec.Flags(c, &h.isInUse, &h.hasTransactions)
+	needsWatches := true // A router of release 05be01f4 or earlier starts no watch until a peer has set this flag.
+	codec.Flags(c, &h.isInUse, &needsWatches)
 	codec.Signed(c, &h.heartbeatInterval, 0)
 	codec.Signed(c, &h.leaseExpiry, 0)
 	codec.Signed(c, &h.leaseDuration, 0)

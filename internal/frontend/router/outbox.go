@@ -120,7 +120,7 @@ func (c *core) buildHeader(l *link) header {
 		senderToken: l.ownToken, receiverToken: l.peerToken, sequence: l.sendSequence,
 		isReceiving: l.isReceiving, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
 		leaseExpiry: l.grantedLeaseExpiry, leaseDuration: l.grantedLeaseExpiry - c.now, echoedLeaseExpiry: l.peerLeaseExpiry,
-		echoedSendTime: l.peerSendTime, clockOffset: l.clockOffset, hasTransactions: c.hasTransactions,
+		echoedSendTime: l.peerSendTime, clockOffset: l.clockOffset,
 	}
 	l.sendSequence++
 	if l.needsHeartbeat {

@@ -49,8 +49,6 @@ type Local interface {
 	IsServing() bool
 	// GetKeyCount returns a recent number of the replica's keys. It is called with the router's lock held.
 	GetKeyCount() int64
-	// HasPieces reports whether the replica may have executed a piece of a transaction. It is called with the router's lock held.
-	HasPieces() bool
 }
 
 // Options configures a Router.

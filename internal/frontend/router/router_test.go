@@ -31,8 +31,6 @@ type echoLocal struct {
 
 func (*echoLocal) IsServing() bool { return true }
 
-func (*echoLocal) HasPieces() bool { return false }
-
 func (*echoLocal) GetKeyCount() int64 { return 0 }
 
 func (l *echoLocal) Submit(session Session, operation command.Operation, done func(Reply)) {

@@ -41,5 +41,5 @@ func TestScriptStaysBehindMovedReadOfSeveralSlots(t *testing.T) {
 	s.expectSent("1:ad", "1:{d}b=2")
 	s.refuseAsMoved(0)
 	s.returnSent(1)
-	s.expectSent("1:d", "0:a", "1:{d}b=2")
+	s.expectSent("[0:a]", "[1:d]", "1:{d}b=2")
 }

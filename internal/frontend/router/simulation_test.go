@@ -83,8 +83,6 @@ type simulatedNode struct {
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
 
-func (*simulatedNode) HasPieces() bool { return false }
-
 func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 
 func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func(Reply)) {

@@ -19,8 +19,6 @@ type slotRouting struct {
 	owners    []slotmap.Run
 	holds     map[Session]*hold
 	taskCount uint64
-	// hasTransactions is set once any node is known to have started or executed a transaction on several slots.
-	hasTransactions bool
 	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
 	// requests go there too, since a flow would otherwise drain at each change of its route.
 	remoteTransactions map[Session]*transaction
@@ -119,7 +117,7 @@ func (c *core) routeTask(session Session, t *task) {
 		return
 	}
 	switch operation := &t.operation; {
-	case operation.Watch > command.UnwatchedPart: // Its watch may be at a former owner.
+	case operation.Watch != 0: // Its watch may be at a former owner.
 		c.sendReply(t.requester, ReplyChanged)
 	case operation.IsMultiSlot:
 		c.routeMultiSlotTask(session, t)
@@ -136,7 +134,7 @@ func (c *core) routeSplitRead(session Session, t *task) {
 	switch parts, partIndexes, err := command.SplitRead(t.operation, c.table); {
 	case err != nil:
 		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
-	case len(parts) > 1 && t.operation.Kind == command.KindRead && t.operation.Watch == 0:
+	case len(parts) > 1 && t.operation.Kind == command.KindRead:
 		c.startSpanningRead(&spanningRead{task: *t, session: session, parts: parts, partIndexes: partIndexes})
 	default:
 		c.startParts(session, t, parts, partIndexes)
@@ -144,17 +142,11 @@ func (c *core) routeSplitRead(session Session, t *task) {
 }
 
 // startParts takes the results of command.SplitRead, and answers t with the merged replies of the parts.
+// A task with a receiveReply has one part, since routeTaskAgain divides no read.
 func (c *core) startParts(session Session, t *task, parts []command.Operation, partIndexes []uint16) {
-	to, sendMerged := t.requester, t.requester.done
-	if to.receiveReply != nil {
-		sendMerged = func(merged []byte) { to.receiveReply(NewExecutedReply(merged)) }
-	}
-	for index, done := range newPartCallbacks(len(parts), partIndexes, sendMerged) {
-		parts[index].Watch = t.operation.Watch
-		part := t.deriveTask(parts[index], nil)
-		if part.requester.done = done; to.receiveReply != nil {
-			part.requester.receiveReply = func(reply Reply) { done(reply.Data) }
-		}
+	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
+		part := t.deriveTask(parts[index], t.requester.receiveReply)
+		part.requester.done = done
 		c.startOrHoldTask(session, part)
 	}
 }

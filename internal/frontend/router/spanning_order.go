@@ -15,15 +15,11 @@ import (
 func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
 	earlier, operation := c.listEarlierReads(session, t), &t.operation
 	isPlainRead := operation.Kind == command.KindRead && !operation.HasScript && !operation.IsMultiSlot && t.requester.receiveReply == nil && c.holds[session] == nil
-	if len(earlier) > 0 && c.hasTransactions && isPlainRead && c.startDependentRead(&spanningRead{task: *t, session: session, predecessors: earlier}) {
+	if len(earlier) > 0 && isPlainRead && c.startDependentRead(&spanningRead{task: *t, session: session, predecessors: earlier}) {
 		return true
 	}
 	for _, read := range earlier {
-		if read.isOvertaken = !c.hasTransactions; read.isOvertaken {
-			c.unregisterRead(read)
-		} else {
-			c.repeatConnectedReads(read)
-		}
+		c.repeatConnectedReads(read)
 	}
 	return false
 }
@@ -101,9 +97,17 @@ func (c *core) repeatConnectedReads(read *spanningRead) {
 	}
 	slices.SortFunc(connected, compareReads)
 	for _, next := range connected {
-		next.operation.IsMultiSlot = len(next.parts) > 1
-		c.routeTask(next.session, &next.task)
+		c.routeTaskAgain(next.session, &next.task)
 	}
+}
+
+// routeTaskAgain is routeTask for a task that later ones of its session may follow already. They would not be ordered with a
+// new spanningRead, so a read that is now on several partitions runs as a transaction.
+func (c *core) routeTaskAgain(session Session, t *task) {
+	if operation := &t.operation; operation.Kind == command.KindRead && operation.MaySpanSlots() {
+		operation.IsMultiSlot = true
+	}
+	c.routeTask(session, t)
 }
 
 func (c *core) finishRead(read *spanningRead) {

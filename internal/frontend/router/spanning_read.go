@@ -10,12 +10,11 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
-// An MGET or EXISTS on several partitions must not show half of a transaction. Until the cluster has run one, its parts
-// are sent at once, and a partition that has executed a piece refuses them. Afterwards each partition first starts a watch
-// of its keys, and the parts are sent once all have. A part whose keys have changed since is refused, and the whole
-// read then runs as a transaction. See journal/design/transaction-routing.md.
+// An MGET or EXISTS on several partitions is a snapshot. Each partition first starts a watch of its keys, and the parts are
+// sent once all have. A part whose keys have changed since is refused, and the whole read then runs as a transaction.
+// See journal/design/transaction-routing.md.
 
-// ReplyChanged is that refusal. A client gets it only if the read can no longer run in the order of its connection.
+// ReplyChanged is that refusal. No client of this node gets it.
 var ReplyChanged = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
 
 // spanningRead is such a read, or a later read of its session and keys, until it is answered or repeated.
@@ -27,40 +26,20 @@ type spanningRead struct {
 	// predecessors are the session's latest earlier reads on its keys. successors is the inverse relation.
 	predecessors, successors []*spanningRead
 	replies                  []Reply
-	// isOvertaken means that a later operation on its keys started before the cluster was known to have transactions.
-	isOvertaken            bool
-	hasChanged, isFinished bool
-}
-
-// recordTransactions tells all peers that the cluster has transactions on several slots.
-func (c *core) recordTransactions() {
-	if !c.hasTransactions {
-		c.hasTransactions = true
-		for _, l := range c.links {
-			c.scheduleHeartbeat(l)
-		}
-	}
+	hasChanged, isFinished   bool
 }
 
 func (c *core) startSpanningRead(read *spanningRead) {
-	for index := 0; index < len(c.ownSiteRoutes) && !c.hasTransactions; index++ {
-		if local := c.ownSiteRoutes[index].local; local != nil && local.HasPieces() {
-			c.recordTransactions()
-		}
-	}
-	if c.hasTransactions && (!c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation)) {
+	if !c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation) {
 		c.holdTask(read.session, &read.task)
 		return
 	}
-	if c.registerRead(read); c.hasTransactions {
-		c.startWatches(read)
-	} else {
-		c.startReadParts(read, command.UnwatchedPart)
-	}
+	c.registerRead(read)
+	c.startWatches(read)
 }
 
 func (c *core) startWatches(read *spanningRead) {
-	watch, pendingCount := command.UnwatchedPart+1+command.WatchID(rand.Int64()), len(read.parts)
+	watch, pendingCount := command.MinWatchID+command.WatchID(rand.Int64()), len(read.parts)
 	receiveReply := func(reply Reply) {
 		if pendingCount--; reply.Outcome != replica.OutcomeExecuted {
 			c.failSpanningRead(read, reply)
@@ -94,11 +73,7 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 }
 
 func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
-	hasChanged := bytes.Equal(reply.Data, ReplyChanged.Data)
-	if hasChanged {
-		c.recordTransactions()
-	}
-	if hasChanged && !read.isOvertaken {
+	if bytes.Equal(reply.Data, ReplyChanged.Data) {
 		read.hasChanged, c.deferredSteps = true, append(c.deferredSteps, func() { c.repeatConnectedReads(read) })
 	} else {
 		c.completeRead(read, reply)

@@ -36,7 +36,6 @@ func (c *core) routeMultiSlotTask(session Session, t *task) {
 		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
 		return
 	}
-	c.recordTransactions()
 	t.operation.Claims = make(slotmap.Table, 0, len(groups))
 	for _, group := range groups {
 		run := c.owners[group.Slot]

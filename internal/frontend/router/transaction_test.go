@@ -111,7 +111,6 @@ func TestTransactionBehindUnknownWriteIsRefused(t *testing.T) {
 
 func TestReadOfSeveralPartitionsStartsAfterAllWatches(t *testing.T) {
 	s := newSlotScript(t)
-	s.recordTransactions()
 	s.submitLines("MGET a b")
 	s.expectSent("0:b?", "1:a?")
 	s.sent[0].done(replyOK)
@@ -127,12 +126,13 @@ func TestReadOfSeveralPartitionsStartsAfterAllWatches(t *testing.T) {
 func TestChangedReadOfSeveralPartitionsBecomesATransaction(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("MGET a b")
+	s.answerWatches("0:b?", "1:a?")
 	s.expectSent("0:b", "1:a")
-	s.sent[0].done(NewExecutedReply(ReplyChanged.Data))
-	s.answerSent(1, "*1\r\n+old\r\n")
+	s.sent[2].done(NewExecutedReply(ReplyChanged.Data))
+	s.answerSent(3, "*1\r\n+old\r\n")
 	s.expectSent("[0:b]", "[1:a]")
-	s.answerSent(2, "*2\r\n+a\r\n+b\r\n")
-	s.answerSent(3, "*2\r\n+a\r\n+b\r\n")
+	s.answerSent(4, "*2\r\n+a\r\n+b\r\n")
+	s.answerSent(5, "*2\r\n+a\r\n+b\r\n")
 	s.expectReply("MGET a b", "*2\r\n+a\r\n+b\r\n")
 	s.expectIdle()
 }
@@ -141,18 +141,17 @@ func TestReadOfSeveralPartitionsIsNeverRepeatedAfterALaterCommand(t *testing.T) 
 	for later, sent := range map[string]string{"SET a 1": "1:a=1", "EVAL return 1 {a}x 1": "1:{a}x=1"} {
 		s := newSlotScript(t)
 		s.submitLines("MGET a b", later)
-		s.expectSent("0:b", "1:a", sent)
-		s.sent[0].done(NewExecutedReply(ReplyChanged.Data))
-		s.expectReply("MGET a b", string(ReplyChanged.Data))
-		s.submitLines("EXISTS a b", later)
 		s.expectSent("0:b?", "1:a?", "[0:b]", "[1:a]", sent)
+		s.sent[0].done(ReplyChanged)
+		s.expectSent()
+		s.answerSent(2, "*2\r\n+a\r\n+b\r\n")
+		s.expectReply("MGET a b", "*2\r\n+a\r\n+b\r\n")
 	}
 }
 
 func TestLaterReadsAreRepeatedWithAReadOfSeveralPartitions(t *testing.T) {
 	for _, hasChanged := range []bool{false, true} {
 		s := newSlotScript(t)
-		s.recordTransactions()
 		s.submitLines("EXISTS a b", "STRLEN a", "EXISTS b d")
 		s.expectSent("0:b?", "1:a?", "1:a", "0:b?", "1:d?")
 		for index := range s.sent {
@@ -177,7 +176,6 @@ func TestLaterReadsAreRepeatedWithAReadOfSeveralPartitions(t *testing.T) {
 
 func TestReadOfSeveralPartitionsIsRepeatedIfASlotMovesWhileItsWatchesStart(t *testing.T) {
 	s := newSlotScript(t)
-	s.recordTransactions()
 	s.submitLines("MGET a b d")
 	s.expectSent("0:b?", "1:ad?")
 	s.sent[1].done(replyOK)

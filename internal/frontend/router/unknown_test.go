@@ -24,10 +24,6 @@ func TestHeldCommandIsRefusedBehindUnknownWrite(t *testing.T) {
 		s.sent[0].done(ReplyUnknown)
 		s.runTick()
 		s.sent[1].done(ReplyNoQuorum)
-		if line == "EXISTS d a" {
-			s.expectSent("0:a")
-			s.answerSent(2, ":1\r\n")
-		}
 		s.expectSent()
 		s.expectReply(line, string(replyBehindUnknown.Data))
 		s.expectIdle()

@@ -118,7 +118,6 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	m.feed.FailReaders(feed.ErrSnapshot)
 	m.checkpoint, m.submitted, m.unappliedBytes = staged.header, nil, 0
 	m.sweep.resetScans()
-	m.detectPieces()
 	m.settleSnapshotRequests()
 	return m.checkpoint.Checkpoint, nil
 }

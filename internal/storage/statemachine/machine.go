@@ -82,8 +82,6 @@ type Machine struct {
 	snapshotRequests []snapshotRequest
 	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
 
-	hasPieces atomic.Bool
-
 	spillDirectory string
 	transferCount  int // names the files of each transfer
 
@@ -125,7 +123,6 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	}
 	m := newMachine(rows, checkpoint, options)
 	m.spillDirectory = spillDirectory
-	m.detectPieces()
 	return m, checkpoint.Checkpoint, nil
 }
 
@@ -186,6 +183,11 @@ func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok boo
 	reply, ok = command.Read(m.beginCommand(), now, payload)
 	m.overlay.readPayload = nil
 	return reply, ok
+}
+
+// HasTombstone is command.HasTombstone for everything executed so far.
+func (m *Machine) HasTombstone(payload []byte) bool {
+	return command.HasTombstone(m.beginCommand(), payload)
 }
 
 // DryRunWrite returns what a proposal of payload would touch, as far as the rows in memory tell.

@@ -11,7 +11,6 @@ import (
 
 // ExecutePiece is Execute for a piece of a transaction across partitions.
 func (m *Machine) ExecutePiece(position order.Position, keys []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) order.PieceResult {
-	m.hasPieces.Store(true)
 	m.feed.StartExecution(position)
 	result, err := command.ExecutePiece(m.beginExecution(position), position, keys, payload, inputs, needsReply)
 	if err != nil {
@@ -21,16 +20,6 @@ func (m *Machine) ExecutePiece(position order.Position, keys []order.KeyHash, pa
 		m.options.Waiters.NotifyKeys(keys)
 	}
 	return result
-}
-
-// HasPieces reports whether the rows may include the effect of a piece. Any goroutine may call it.
-func (m *Machine) HasPieces() bool { return m.hasPieces.Load() }
-
-func (m *Machine) detectPieces() {
-	m.ScanExchangeRows(nil, nil, func(_, _ []byte) bool {
-		m.hasPieces.Store(true)
-		return false
-	})
 }
 
 func buildExchangeKey(key []byte) []byte { return append([]byte{rowformat.RowExchange}, key...) }

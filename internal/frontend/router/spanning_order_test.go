@@ -1,0 +1,75 @@
+package router
+
+import (
+	"testing"
+)
+
+func TestDependentReadThatAMoveDividesRunsAsATransaction(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS b d", "EXISTS a d", "EXISTS d b")
+	s.expectSent("0:b?", "1:d?", "1:ad", "0:b?", "1:d?")
+	s.answerSent(1, "+OK\r\n")
+	s.answerSent(4, "+OK\r\n")
+	s.refuseAsMoved(2)
+	s.expectSent("[0:a]", "[1:d]")
+
+	// The three reads are unfinished, so each runs again before a write of their common key.
+	s.submitLines("SET d 1")
+	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "[0:b]", "[1:d]", "1:d=1")
+}
+
+func TestReplyToDividedDependentReadIsMergedInsideTheCore(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS b d", "EXISTS a d")
+	s.expectSent("0:b?", "1:d?", "1:ad")
+	s.answerSent(0, "+OK\r\n")
+	s.answerSent(1, "+OK\r\n")
+	s.expectSent("0:b", "1:d")
+	s.answerSent(3, ":1\r\n")
+	s.refuseAsMoved(2)
+	s.returnSent(4)
+	s.runDeferredSteps()
+	for index := 0; index < len(s.submissions); index++ {
+		s.submissions[index].done(NewExecutedReply([]byte(":2\r\n")))
+		s.runDeferredSteps()
+	}
+	// A completion runs without the router's lock, so it must find nothing left to change.
+	if len(s.spanningReads) > 0 || len(s.completions) != 2 {
+		t.Fatalf("%d sessions have unfinished reads and %d replies are due, expected 0 and 2", len(s.spanningReads), len(s.completions))
+	}
+	s.expectReply("EXISTS a d", ":2")
+}
+
+func TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS b d", "EXISTS a d")
+	s.expectSent("0:b?", "1:d?", "1:ad")
+	s.answerSent(1, "+OK\r\n")
+	s.answerSent(2, ":2\r\n")
+	s.mergeTable(moveKey("a", 0))
+	s.submitLines("SET d 1")
+	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "1:d=1")
+}
+
+func TestReadThatAMoveDividesPrecedesLaterReadsOfItsKeys(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS a d", "EXISTS b d")
+	s.expectSent("1:ad", "0:b?", "1:d?")
+	s.answerSent(2, "+OK\r\n")
+	s.refuseAsMoved(0)
+	s.expectSent("[0:a]", "[1:d]")
+	s.answerSent(1, "+OK\r\n")
+	s.expectSent("0:b", "1:d")
+}
+
+func TestReadBeforeALostPieceIsNotSentAgain(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("GET a", "GET d", "MGET a b", "SET b 1")
+	s.expectSent("1:a", "1:d", "0:b?", "1:a?", "[0:b]", "0:b=1", "[1:a]")
+	s.answerSent(3, "+OK\r\n")
+	s.recoverFlow(s.flows[flowKey{Session{Number: 1}, 1}], 1)
+	s.expectSent("1:d")
+	s.answerSent(4, "*2\r\n+a\r\n+b\r\n")
+	s.expectReply("MGET a b", "*2")
+	s.expectReply("GET a", "-NOQUORUM")
+}
