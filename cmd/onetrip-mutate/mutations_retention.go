@@ -2,6 +2,9 @@ package main
 
 // retentionMutations breaks the rules on a long retained log: its rewrite and its census.
 var retentionMutations = []mutation{
+	{"retention: the inputs of transactions do not count", "consensus/replica/input_retention.go",
+		"r.transactions.inputRetention.countBytesAbove(used)", "0",
+		"testing/sim.TestInputsForAnAbsentSiteAreBounded"},
 	{"rule 5: an unfinished rewrite releases records", "consensus/replica/rewrite.go",
 		"if collector.isTruncated {", "if false {",
 		"testing/sim.TestRewriteReleasesEveryEarlierRecord"},

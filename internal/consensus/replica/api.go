@@ -82,7 +82,7 @@ type Limits struct {
 	MaxRequests, MaxRequestBytes int
 	// WindowBytes bounds the unacknowledged data for one peer. The rest waits in the retained log.
 	WindowBytes int
-	// RetainedBytes bounds the log kept for a disconnected site, which then needs a snapshot. A
+	// RetainedBytes bounds the log and the inputs kept for a disconnected site, which then needs a snapshot. A
 	// connected site that lags is allowed GetConnectedRetentionBytes.
 	RetainedBytes int
 	// MaxRetainedBytes bounds the log kept for a connected site from its need of a snapshot until it has caught up.

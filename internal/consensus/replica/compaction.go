@@ -66,11 +66,11 @@ func (r *Replica) chooseTruncationPosition() order.Position {
 		p.isRestoring = h.isBelowTruncationPosition || p.isRestoring && (!h.isReady || r.epochs.retainedBytes >= r.limits.GetConnectedRetentionBytes())
 		durable = append(durable, h.durable)
 		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its log by that.
-		needed := h.getNeededPosition()
-		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowTruncationPosition || !needed.IsBefore(r.positions.truncationPosition)) &&
+		needed, retainedBytes := h.getNeededPosition(), r.countBytesRetainedFor(h)
+		isWaitedFor := retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowTruncationPosition || !needed.IsBefore(r.positions.truncationPosition)) &&
 			(len(r.epochs.retained) <= maxRetainedEpochCount || p.isRestoring)
 		if r.links.connected.Has(site) {
-			isWaitedFor = r.epochs.retainedBytes < p.getRetentionBytes(&r.limits)
+			isWaitedFor = retainedBytes < p.getRetentionBytes(&r.limits)
 		}
 		if isWaitedFor && needed.IsBefore(truncationPosition) {
 			truncationPosition = needed
@@ -126,6 +126,7 @@ func (e *epoch) isDiscardable(candidate *entry, truncationPosition order.Timesta
 // raiseTruncationPosition sets the truncation position, and discards the epochs before it.
 func (r *Replica) raiseTruncationPosition(truncationPosition order.Position) {
 	r.positions.raiseTruncationPosition(truncationPosition)
+	r.transactions.inputRetention.discardThrough(truncationPosition)
 	r.flush.isMetadataChanged = true
 	for len(r.epochs.retained) > 0 && r.epochs.retained[0].number < truncationPosition.Epoch {
 		e := r.epochs.retained[0]

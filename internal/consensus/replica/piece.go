@@ -194,22 +194,23 @@ func (r *Replica) finishPiece(p *proposal) {
 	}
 	delete(t.pending, c.attempt)
 	c.proposal = nil
+	size := 0
+	for _, input := range c.inputs {
+		size += len(input)
+	}
 	switch p.state {
 	case stateRestored:
 		return
 	case stateExecuted:
 		r.counters.ExecutedPieces++
 		r.transactions.rows.putInput(c)
+		r.transactions.inputRetention.addPiece(p.getPosition(), size)
 	default:
 		r.counters.VoidPieces++
 		if !c.isVoid {
 			r.publishAnswer(c, answer{kind: answerVoid})
 		}
 		c.isVoid = true
-	}
-	size := 0
-	for _, input := range c.inputs {
-		size += len(input)
 	}
 	t.finished.putValue(c.attempt, c, size, r.limits.ExchangeCacheBytes)
 }

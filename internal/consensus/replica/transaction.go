@@ -40,16 +40,17 @@ type PieceMachine interface {
 // transactionState has the components for transactions across partitions.
 type transactionState struct {
 	// isUsed is set by the first piece, input row or exchange message. Until then a step does no work for transactions.
-	isUsed       bool
-	partition    slotmap.PartitionID
-	negotiations negotiationTable
-	pieces       pieceTable
-	exchange     exchangeState
-	rows         exchangeRows
-	suspension   suspensionTable
-	windows      map[order.KeyHash]pieceWindow
-	partnerClock clockSample
-	tickAt       time.Duration
+	isUsed         bool
+	partition      slotmap.PartitionID
+	negotiations   negotiationTable
+	pieces         pieceTable
+	exchange       exchangeState
+	rows           exchangeRows
+	inputRetention inputRetention
+	suspension     suspensionTable
+	windows        map[order.KeyHash]pieceWindow
+	partnerClock   clockSample
+	tickAt         time.Duration
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
 	decided      order.Position
 	hasLateInput bool

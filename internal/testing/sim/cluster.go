@@ -63,6 +63,9 @@ func (c Counts) addReplicaCounters(counters replica.Counters) {
 
 // Cluster is one partition's replicas and their environment. It is not safe for concurrent use.
 type Cluster struct {
+	// inputPaddingBytes lengthens each round of the inputs of this partition.
+	inputPaddingBytes int
+
 	options Options
 	// partitions is nil unless the cluster is one of several.
 	partitions *Partitions

@@ -67,7 +67,7 @@ func (m *machine) ExecutePiece(position order.Position, keys []Key, payload []by
 func (m *machine) publishPiece(operation *Operation, position order.Position, keys []Key, ownIndex int) []publishedPiece {
 	t, own := operation.transaction, publishedPiece{operation: operation, position: position}
 	own.written, own.missing = m.listWrittenKeys(operation, keys)
-	own.line = fmt.Sprintf("%v %x %v\n", position, m.encodeReply(operation), own.missing)
+	own.line = fmt.Sprintf("%v %x %v%*s\n", position, m.encodeReply(operation), own.missing, m.node.cluster.inputPaddingBytes, "")
 	if t.attempts[position.Timestamp] == nil {
 		t.attempts[position.Timestamp] = make([]publishedPiece, len(t.Partitions))
 	}
