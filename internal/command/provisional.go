@@ -126,7 +126,7 @@ func groupProvisional(rows RowReader, index rowformat.RowScanner, cursor []byte,
 		return true
 	})
 	indexes := map[provisionalGroupID]int{}
-	for _, recordKey := range recordKeys {
+	for _, recordKey := range omitPausedSlots(rows, recordKeys) { // A settlement also expires its keys.
 		for _, term := range readRecord(rows, recordKey).Provisional.Terms {
 			id := provisionalGroupID{rowformat.DecodeSlot(recordKey), term.Start}
 			if _, exists := indexes[id]; !exists {
