@@ -49,7 +49,7 @@ type Operation struct {
 	Kind Kind
 	// ReturnsValues means that the reply may contain stored values. It is not coded.
 	ReturnsValues bool
-	// HasScript means that the operation may access any key of its slots.
+	// HasScript means that the operation may access any key of its slots: it has a script, or may refund counters at once.
 	HasScript bool
 	// IsMultiSlot means that the keys and the token are in several slots, and that SplitRead must not divide them. It is not coded.
 	IsMultiSlot bool

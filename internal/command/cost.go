@@ -30,7 +30,8 @@ func computeCostClass(i *registry.Instruction) CostClass {
 		return CostClass(firstInvocationClass + uint32(order.HashKey([]byte(i.Invocation.Spec.Name)))%(firstScriptClass-firstInvocationClass))
 	case i.Opcode == registry.OpcodeOnExpire: // It nearly always follows the SET of its key.
 		return 0
-	case i.Opcode == registry.OpcodeResolve, hasTrait(i, registry.TraitRewritesValue), returnsValues(i):
+	case i.Opcode == registry.OpcodeResolve, hasTrait(i, registry.TraitRewritesValue), returnsValues(i),
+		mayRefundImmediately(i): // An operation with HasScript needs a class.
 		return 1 + CostClass(i.Opcode)
 	}
 	return 0

@@ -99,7 +99,7 @@ func (p *program) addInstruction(i *registry.Instruction) {
 	p.serializeInstruction(encoder, i)
 	p.added.encoded, p.added.count = encoder.GetBytes(), p.added.count+1
 	p.added.returnsValues, p.added.costClass = p.added.returnsValues || returnsValues(i), max(p.added.costClass, computeCostClass(i))
-	p.added.hasScript = p.added.hasScript || hasTrait(i, registry.TraitScript)
+	p.added.hasScript = p.added.hasScript || mayAccessUnnamedKeys(i)
 	p.added.channels.addInstruction(i)
 	if hasUnlistedCounter(i) {
 		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
@@ -373,7 +373,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	if len(p.instructions) > 0 {
 		operation.CostClass = computeCostClass(&p.instructions[0])
 	}
-	operation.HasScript = p.added.hasScript || len(p.instructions) > 0 && hasTrait(&p.instructions[0], registry.TraitScript)
+	operation.HasScript = p.added.hasScript || len(p.instructions) > 0 && mayAccessUnnamedKeys(&p.instructions[0])
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })

@@ -105,6 +105,16 @@ func refundsImmediately(i *registry.Instruction, now interval) bool {
 	return hasTrait(i, registry.TraitRefundsAtOnce) && expiresBy(i, now)
 }
 
+// mayRefundImmediately reports whether refundsImmediately holds at any time.
+func mayRefundImmediately(i *registry.Instruction) bool {
+	return hasTrait(i, registry.TraitRefundsAtOnce) && i.HasOption(registry.OptionExpiry) && (i.HasOption(registry.OptionAbsolute) || i.Expiry <= 0)
+}
+
+// mayAccessUnnamedKeys reports whether the instruction keeps its order with all others of its connection in its slots (rule 21).
+func mayAccessUnnamedKeys(i *registry.Instruction) bool {
+	return hasTrait(i, registry.TraitScript) || mayRefundImmediately(i)
+}
+
 // listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later time bounds.
 func (x *executor) listUndeclaredKeys() []order.KeyHash {
 	x.discardEntries()

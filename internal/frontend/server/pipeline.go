@@ -26,6 +26,7 @@ type pipeline struct {
 	firstIncomplete     *request // nil if every request is complete
 	inFlightCount       int
 	writeCost           int // of the writes in flight
+	listingCount        int // of the listings in flight
 	inFlightBytes       int
 	routedBytes         int // the router.GetOperationBytes of the requests from firstIncomplete on
 	chargedKeys         command.ChargedKeys
@@ -108,7 +109,9 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	}
 	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
-	p.writeCost += r.writeCost
+	if p.writeCost += r.writeCost; r.isListing {
+		p.listingCount++
+	}
 	p.routedBytes += r.routedBytes
 	if p.firstIncomplete == nil {
 		p.firstIncomplete = r
@@ -204,7 +207,9 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		r.finishCall(reply)
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
-		p.writeCost -= r.writeCost
+		if p.writeCost -= r.writeCost; r.isListing {
+			p.listingCount--
+		}
 		if r.hasCredit {
 			p.credits.ReturnCredit()
 		}

@@ -60,16 +60,17 @@ func (c *connection) refuseIfOverloaded(slot uint16) bool {
 	return isRefused
 }
 
-// waitForCapacity reports whether the current request may be submitted. It blocks until its start deadline at most.
-func (c *connection) waitForCapacity() bool {
-	return c.hasCapacity || c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
+// waitForCapacity reports whether the current request, of this kind, may be submitted. It blocks until its start deadline at most.
+func (c *connection) waitForCapacity(kind command.Kind) bool {
+	return c.hasCapacity && !c.mayNeedOrder(kind) || c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
 		c.arrivals.recordProgress(c.pipeline.answeredArrivalTime, time.Now())
-		return c.pipeline.canSubmitLocked()
+		c.mayHaveListings = c.pipeline.listingCount > 0
+		return c.pipeline.canSubmitLocked() && c.pipeline.isOrderedLocked(kind)
 	})
 }
 
 func (c *connection) submitOperation(operation command.Operation, needsArrayHeader bool) {
-	if !c.waitForCapacity() {
+	if !c.waitForCapacity(operation.Kind) {
 		c.queueReply(router.ReplyOverloaded.Data)
 		return
 	}
@@ -86,7 +87,7 @@ func (c *connection) submitOperation(operation command.Operation, needsArrayHead
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
-	if !c.waitForCapacity() {
+	if !c.waitForCapacity(operations[0].Kind) {
 		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
 		c.call.recordReply(router.ReplyOverloaded.Data)
@@ -110,6 +111,8 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	r.call = c.call.cloneRecord()
 	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
+	r.isListing = operations[0].Kind == command.KindPartitionRead
+	c.mayHaveListings = c.mayHaveListings || r.isListing
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if r.hasCredit = operations[0].CostClass != 0 && (!r.isRead || operations[0].HasScript); r.hasCredit {
 		c.pipeline.credits.TakeCredit(r.arrivalTime)
