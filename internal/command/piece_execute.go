@@ -74,15 +74,15 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 			result.HasEffect = false
 			return result, nil
 		case r.flags&roundIsOversized != 0:
-			result.Reply = registry.EncodeError(errInputSize)
-			return result, nil
+			result.Reply, err = r.refuseProgram(errInputSize)
+			return result, err
 		}
 		if result.Reply, err = r.runProgram(roundCount); err != nil || !r.state.isIncomplete {
 			return result, err
 		}
 		if roundCount >= maxInputRounds {
-			result.Reply = registry.EncodeError(errInputRounds)
-			return result, nil
+			result.Reply, err = r.refuseProgram(errInputRounds)
+			return result, err
 		}
 		input = appendInputRound(input, &r.state.nextRound)
 		rounds[r.index], addedCount = append(rounds[r.index], r.state.nextRound), roundCount
@@ -132,19 +132,44 @@ func (r *pieceRun) addTimeBounds(encoded []byte) {
 
 func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }
 
-func (r *pieceRun) runProgram(roundCount int) (reply []byte, err error) {
-	s, isFirstRound := &r.state, roundCount == 0
-	s.isIncomplete, s.nextRound = isFirstRound, inputRound{}
+// acquireExecutor returns an executor of the transaction on the inputs so far. The caller must return it to its pool, after an error too.
+func (r *pieceRun) acquireExecutor() (*executor, error) {
+	s := &r.state
 	x, err := acquireExecutor(s, order.Interval{}, r.transaction)
-	defer x.returnToPool()
 	if err == nil {
 		err = x.program.validateAsTransaction(r.transaction)
 	}
 	if err != nil {
-		return nil, err
+		return x, err
 	}
 	x.piece, x.position, x.declared, x.version, x.hasClockChecks = s, r.position, x.program.hashClientKeys(), r.version, true
 	x.now, x.program.isTimeBounded = r.timeBounds, true
+	return x, nil
+}
+
+// refuseProgram returns the reply for a limit on the inputs. From cluster version 2 on, it records that under the program's token.
+func (r *pieceRun) refuseProgram(limit error) (reply []byte, err error) {
+	r.state.isIncomplete = false
+	x, err := r.acquireExecutor()
+	defer x.returnToPool()
+	if err != nil {
+		return nil, err
+	}
+	if x.reply.WriteError(limit); x.program.tokenKey != nil && x.GetClusterVersion() >= 2 {
+		previous, _ := x.findToken()
+		x.storeFailure(&previous)
+	}
+	return x.copyReply(), x.failure
+}
+
+func (r *pieceRun) runProgram(roundCount int) (reply []byte, err error) {
+	s, isFirstRound := &r.state, roundCount == 0
+	s.isIncomplete, s.nextRound = isFirstRound, inputRound{}
+	x, err := r.acquireExecutor()
+	defer x.returnToPool()
+	if err != nil {
+		return nil, err
+	}
 	if x.events.startRecording(r.eventState); x.events.buffer != nil {
 		x.events.buffer.HasSlot = r.hasSlot
 	}

@@ -151,14 +151,30 @@ func SelectCompleteSlots(rows rowformat.RowScanner, ownership *slotmap.Ownership
 	return complete
 }
 
+// ListImportedSlots returns the slots whose latest migration in rows is a finished import, as those of owner.
+func ListImportedSlots(rows rowformat.RowScanner, owner slotmap.PartitionID) (imported slotmap.Table) {
+	visitSlotMarkers(rows, func(slot uint16, marker slotMarker, err error) {
+		if err == nil && marker.state == SlotImported {
+			imported = imported.Append(slotmap.Run{First: slot, Last: slot, Owner: owner, Version: marker.version})
+		}
+	})
+	return imported
+}
+
 func scanSlotMarkers(rows rowformat.RowScanner) (markers map[uint16]slotMarker, firstErr error) {
 	markers = map[uint16]slotMarker{}
-	rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, 0), rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
-		marker, err := decodeSlotMarker(encoded)
-		markers[rowformat.DecodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
-		return true
+	visitSlotMarkers(rows, func(slot uint16, marker slotMarker, err error) {
+		markers[slot], firstErr = marker, cmp.Or(firstErr, err)
 	})
 	return markers, firstErr
+}
+
+func visitSlotMarkers(rows rowformat.RowScanner, visit func(slot uint16, marker slotMarker, err error)) {
+	rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, 0), rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
+		marker, err := decodeSlotMarker(encoded)
+		visit(rowformat.DecodeSlot(storageKey), marker, err)
+		return true
+	})
 }
 
 func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {

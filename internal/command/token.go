@@ -136,7 +136,7 @@ func (x *executor) executeWithToken() {
 		if x.executeProgram() && !x.isCommandRefused() {
 			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer}, &token)
 		} else if x.hasTransactionFailed() {
-			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.Buffer}, &token)
+			x.storeFailure(&token)
 		}
 	case !token.HasReply():
 		x.reply.WriteError(errAborted)
@@ -149,11 +149,16 @@ func (x *executor) executeWithToken() {
 	}
 }
 
-// hasTransactionFailed reports whether a transaction or script without effect has an error reply that its duplicates must get too.
+func (x *executor) storeFailure(previous *rowformat.TokenRecord) {
+	x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.Buffer}, previous)
+}
+
+// hasTransactionFailed reports whether a transaction, a script or a command that met a limit has no effect, and an error reply that its duplicates must get too.
 // A failed WATCH has no error, and fails in each duplicate anyway. -NOQUORUM and -OVERLOADED ask for a retry with the same token.
 func (x *executor) hasTransactionFailed() bool {
-	isTransaction := x.program.isTransaction || hasTrait(&x.program.instructions[0], registry.TraitScript)
-	return x.recordsFailures() && isTransaction && x.reply.FirstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
+	isFinal := x.program.isTransaction || hasTrait(&x.program.instructions[0], registry.TraitScript) ||
+		x.GetClusterVersion() >= 2 && x.reply.LimitError != nil
+	return x.recordsFailures() && isFinal && x.reply.FirstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
 }
 
 // isCommandRefused reports whether the program is one command, which a limit or a bad argument has kept from running.

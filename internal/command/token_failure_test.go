@@ -37,7 +37,7 @@ func TestDuplicateOfWriteOverLimitCannotCommitOnceSettled(t *testing.T) {
 	transaction := "MULTI TOKEN a u; APPEND a x => *2 +OK " + refusal
 	database.runScript(strings.Join([]string{
 		"ONCE t APPEND a x => " + refusal, "RESOLVE a t 1 => *1 aborted", transaction, "SET a v",
-		"ONCE t APPEND a x => -ABORTED RESOLVE has settled this token as aborted; the write did not run", transaction, "GET a => v",
+		"ONCE t APPEND a x => " + refusal, transaction, "GET a => v",
 	}, "\n"))
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestTokens(t *testing.T) { runScripts(t, tokenScripts) }
@@ -145,6 +146,7 @@ var tokenScripts = map[string]string{
 }
 
 func TestRefusedCommandLeavesNoRecord(t *testing.T) {
+	testutil.SetClusterVersion(t, 1) // TestLimitErrorUnderOnceIsRecorded covers later ones.
 	for name, test := range map[string]struct{ setup, refused, corrected string }{
 		"long value":   {"SET {e}a " + strings.Repeat("v", rowformat.MaxValueBytes), "APPEND {e}a x", "APPEND {e}a x => :2"},
 		"many refunds": {"SET {e}a v" + repeatFormat("\nONEXPIRE {e}a {e}%d 1", 16), "ONEXPIRE {e}a {e}b 1", "ONEXPIRE {e}a {e}b 1 => +OK"},

@@ -39,6 +39,8 @@ func (p *Partition) runSweeper(ctx context.Context) {
 	proposer.Go(func() { p.proposeSweeps(ctx, scans, watchdog) })
 	searchGarbage, stopPageSweeper := p.startPageSweeper(ctx)
 	defer stopPageSweeper()
+	var adopter slotAdopter
+	defer adopter.running.Wait()
 	for rowLimit, proposedLimit := sweepRowLimit, sweepRowLimit; ; {
 		ticks := ticker.C
 		if !p.GetStatus().ShouldSweep {
@@ -58,6 +60,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
 			return
 		}
+		adopter.adoptImportedSlots(ctx, p)
 		owned := status.Configuration.Ownership.GetOwnedSlots()
 		now := p.options.Monitor.ReadInterval()
 		operations := p.options.Machine.CollectExpired(now.Earliest, owned, rowLimit)

@@ -21,7 +21,7 @@ var (
 
 type refusal struct{ error }
 
-// Refuse marks the error for a limit or a bad argument. ONCE does not record it with its token. From a Parser it also
+// Refuse marks the error for a limit or a bad argument. ONCE records only a limit with its token. From a Parser it also
 // discards a whole transaction, where any other error becomes that command's element of the reply to EXEC, as in Redis.
 func Refuse(err error) error { return refusal{error: err} }
 

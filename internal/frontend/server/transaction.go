@@ -310,6 +310,9 @@ func (c *connection) submitTransaction() error {
 	if c.server.options.Cluster.MaxClockError != 0 { // With a barrier, a read whose keys change takes two round trips.
 		compile = (*command.Transaction).CompileAsRead
 	}
+	if slices.ContainsFunc(c.transaction.commands.ListSpecs(), func(spec *registry.Spec) bool { return spec.ParseToken != nil }) {
+		c.transaction.receiverCounts = nil // The token records the reply of the replicas, which have no count.
+	}
 	c.transaction.commands.SetPermissions(c.permissions.compiled)
 	operation, err := compile(c.transaction.commands, watches)
 	if err == nil && c.transaction.needsKeyCheck {

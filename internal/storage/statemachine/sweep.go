@@ -55,6 +55,11 @@ func (m *Machine) CollectTombstones(latest order.Timestamp, limit int) []command
 	return append(command.CollectFutureTombstones(scanFuture, latest, limit), command.CollectTombstones(s, rowformat.ScanFunc(s.scanOwned), s.now, limit)...)
 }
 
+// ListImportedSlots is command.ListImportedSlots for the store. The restrictions of CollectExpired apply.
+func (m *Machine) ListImportedSlots(owner slotmap.PartitionID) slotmap.Table {
+	return command.ListImportedSlots(m.store, owner)
+}
+
 // collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
 func (m *Machine) collectTokenBound(now order.Timestamp) []command.Operation {
 	operation, isDue := command.CompileTokenBound(m.store.ListTokenSummaries(), now)
