@@ -47,7 +47,7 @@ func (r *identityRecord) serializeFields(c *codec.Coder) {
 	})
 }
 
-// IsCopy reports whether any Open since the last SetCopy has found a segment that is not the file which the log created.
+// IsCopy reports whether any Open since the last SetCopy has found a segment that is not the file which the log created and wrote.
 // Otherwise it returns the argument of that SetCopy.
 func (l *Log) IsCopy() bool {
 	l.identities.mutex.Lock()
@@ -59,6 +59,15 @@ func (l *Log) IsCopy() bool {
 func (l *Log) SetCopy(isCopy bool) error {
 	l.identities.mutex.Lock()
 	defer l.identities.mutex.Unlock()
+	if !isCopy {
+		var files []segmentFile
+		for _, s := range l.identities.segments {
+			files = append(files, segmentFile{id: s.id})
+		}
+		if err := l.resetFileTimes(files); err != nil {
+			return err
+		}
+	}
 	l.identities.isCopy = isCopy
 	return l.writeIdentities()
 }
@@ -67,14 +76,22 @@ func (l *Log) writeIdentities() error {
 	return diskfile.Write(l.options.FileSystem, l.getPath(identityName), formats.LogIdentity, l.identities.serializeFields)
 }
 
-// loadIdentities takes a corrupted file for that of a copy, since it may have said so.
-func (l *Log) loadIdentities() error {
-	_, err := diskfile.Read(l.options.FileSystem, l.getPath(identityName), formats.LogIdentity, l.identities.serializeFields)
-	if errors.Is(err, ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
+// loadIdentities precedes the first write to files. It takes a corrupted file for that of a copy, since it may have said so.
+func (l *Log) loadIdentities(files []segmentFile) error {
+	exists, err := diskfile.Read(l.options.FileSystem, l.getPath(identityName), formats.LogIdentity, l.identities.serializeFields)
+	switch {
+	case errors.Is(err, ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable):
 		l.identities.segments = nil
 		return l.SetCopy(true)
+	case err != nil || l.identities.isCopy:
+		return err
+	case !exists:
+		return l.resetFileTimes(files)
 	}
-	return err
+	if isOverwritten, err := l.isOverwritten(files); !isOverwritten {
+		return err
+	}
+	return l.SetCopy(true)
 }
 
 // updateIdentities compares the files of a durable manifest with the record, and makes it list exactly those.

@@ -60,7 +60,7 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 		}
 	}
 	l.nextOffset = max(listed.nextOffset, state.assembler.last.offset+1)
-	if err := l.loadIdentities(); err != nil {
+	if err := l.loadIdentities(listed.files); err != nil {
 		return err
 	}
 	if err := l.updateIdentities(listed.files); err != nil {
