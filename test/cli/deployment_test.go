@@ -16,6 +16,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -48,6 +49,7 @@ func newDeployment(t *testing.T) *deployment {
 	d.writeConfiguration(`name = "shop"`)
 	t.Cleanup(func() {
 		d.stopNodes(0, 1, 2)
+		testutil.RequireNoError(t, diskproof.RemoveDirectory(d.getRuntimeDirectory()))
 		for index, site := range siteNames {
 			if content, err := os.ReadFile(d.getLogPath(index)); err == nil && t.Failed() {
 				t.Logf("log of %s:\n%s", site, content)
@@ -106,8 +108,12 @@ data_directory = %[1]q
 func (d *deployment) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, d.executable, arguments...)
 	command.Dir, command.SysProcAttr = d.directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Env = append(os.Environ(), diskproof.DirectoryVariable+"="+d.getRuntimeDirectory())
 	return command
 }
+
+// getRuntimeDirectory separates the proofs of deployments that are copies of one archive, and so the same cluster.
+func (d *deployment) getRuntimeDirectory() string { return filepath.Join(d.directory, "runtime") }
 
 func getServeArguments(index int) []string {
 	return []string{"serve", "--config", "cluster.toml", "--node", siteNames[index] + "-0"}

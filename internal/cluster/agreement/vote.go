@@ -18,6 +18,9 @@ type StoredVote struct {
 
 // OpenStoredVote compares the proof with current and acceptor, which were loaded from directory.
 func OpenStoredVote(directory *datadir.Directory, current *membership.Membership, acceptor paxos.Acceptor) (*StoredVote, error) {
+	if err := directory.ClaimProofs(current.Bootstrap); err != nil {
+		return nil, err
+	}
 	proof, err := directory.Memory.OpenVote(directory.Path, computeVoteDigest(current, acceptor))
 	return &StoredVote{acceptor, proof}, err
 }

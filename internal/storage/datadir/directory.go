@@ -71,11 +71,17 @@ type Directory struct {
 	// records has an entry for each partition with records in the log. It holds those that were replayed
 	// until a replica takes them.
 	records map[placement.PartitionID][]replica.Record
+
+	nodeName string
+	// previousPath is the Path of the last run on these files, or empty.
+	previousPath string
+	// isOutdated means that the node has run on another directory since it last ran on these files.
+	isOutdated bool
 }
 
 // Open locks the data directory. The caller then calls OpenLog.
 func Open(cluster *config.Cluster, self config.NodeID, options Options) (*Directory, error) {
-	d := &Directory{Options: options, Path: cluster.Nodes[self].DataDirectory, Cache: store.NewCache(cluster.CacheBytes)}
+	d := &Directory{Options: options, Path: cluster.Nodes[self].DataDirectory, Cache: store.NewCache(cluster.CacheBytes), nodeName: cluster.Nodes[self].Name}
 	var err error
 	if d.lock, err = diskfile.LockDirectory(d.GetFileSystem(), d.Path); err != nil {
 		return nil, err
@@ -83,7 +89,8 @@ func Open(cluster *config.Cluster, self config.NodeID, options Options) (*Direct
 	if err := errors.Join(d.checkLayout(describeLayout(cluster, self)), d.GetFileSystem().RemoveAll(filepath.Join(d.Path, deletedName))); err != nil {
 		return nil, err
 	}
-	return d, saveEntry(d.GetFileSystem(), cluster, self)
+	d.previousPath, err = saveEntry(d.GetFileSystem(), cluster, self)
+	return d, err
 }
 
 // OpenLog replays the log. Like OpenMachine, it replaces damaged files with empty ones.
@@ -112,6 +119,9 @@ func (d *Directory) OpenLog() error {
 	}
 	for partition, offset := range dropOffsets {
 		d.Log.Release(partition, offset+1)
+	}
+	if d.isOutdated {
+		return d.Log.SetCopy(true)
 	}
 	return nil
 }

@@ -20,6 +20,9 @@ func (d *Directory) SaveMembership(saved *membership.Membership, acceptor paxos.
 	if err != nil {
 		return err
 	}
+	if err := d.storeProofOwner(saved.Bootstrap, func() error { return nil }); err != nil { // An empty directory learns the bootstrap only now.
+		return err
+	}
 	return diskfile.Write(d.GetFileSystem(), d.getMembershipPath(), formats.MembershipFile, serializeMembership(&encoded, &acceptor))
 }
 

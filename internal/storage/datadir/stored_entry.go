@@ -45,12 +45,13 @@ func loadEntry(fileSystem vfs.FS, directory string) (entry storedEntry, err erro
 }
 
 // saveEntry writes only a changed or damaged entry, so an ordinary restart needs no free disk space for it.
-func saveEntry(fileSystem vfs.FS, cluster *config.Cluster, self config.NodeID) error {
+func saveEntry(fileSystem vfs.FS, cluster *config.Cluster, self config.NodeID) (previousPath string, _ error) {
 	entry := storedEntry{cluster.Nodes[self], cluster.Name, cluster.GetSite(self)}
-	if stored, err := loadEntry(fileSystem, entry.DataDirectory); errors.Is(err, diskfile.ErrVersion) || err == nil && stored == entry {
-		return err
+	stored, err := loadEntry(fileSystem, entry.DataDirectory)
+	if errors.Is(err, diskfile.ErrVersion) || err == nil && stored == entry {
+		return stored.DataDirectory, err
 	}
-	return diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), formats.EntryFile, entry.serializeFields)
+	return stored.DataDirectory, diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), formats.EntryFile, entry.serializeFields)
 }
 
 // FindEntry returns file and the ID of the named node in it. If file does not list that node, the result is a copy with its stored entry.

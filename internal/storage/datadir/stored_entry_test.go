@@ -33,7 +33,8 @@ func buildSiteFile(directoryPattern string, sites ...string) *config.Cluster {
 
 func storeFirstEntry(t *testing.T, fileSystem vfs.FS, file *config.Cluster) {
 	testutil.RequireNoError(t, fileSystem.MkdirAll(file.Nodes[0].DataDirectory, 0o700))
-	testutil.RequireNoError(t, saveEntry(fileSystem, file, 0))
+	_, saveError := saveEntry(fileSystem, file, 0)
+	testutil.RequireNoError(t, saveError)
 }
 
 func TestNodeOfReplacedSiteFindsItsStoredEntry(t *testing.T) {

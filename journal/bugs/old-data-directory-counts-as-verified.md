@@ -1,0 +1,21 @@
+# A node's earlier data directory counted as verified
+
+Row L3, script `old_data_directory_loses_writes`. **Found by** a model that tested the runbooks.
+
+**Symptom.** With one of three sites down, a node's data was copied to another path, and the node acknowledged a write there. Without a reboot it later started on the earlier path. It and the third site then served the value from before that write.
+
+**Cause.** Proofs are named by the hash of a path, so the run on the new path left those of the old path valid. The proof of the node's vote on the membership had the same fault.
+
+**Fix.** One more file in memory, named by the cluster's bootstrap ID and the node's name, has the path on which the node last ran. A start on any other path first voids that path's proofs, so it counts as a reboot.
+If the directory's own `entry` shows that it was not moved or copied there since, it is also known to be outdated, and is marked as a copy, which `trust-disk` refuses.
+
+| Option | Why not |
+| --- | --- |
+| Name the proofs by cluster and node name | Two clusters with one name on one machine would write into one mapping. 05be01f4 would find no proof after a rollback |
+| Name them by incarnation | A cluster's clone on the same machine would be "rolled back" at every site, and so lose its majority. It does not cover the vote |
+| Void the proofs of the path in `entry` | Misses a second change between two directories that have both run |
+
+**Cost.** One page of memory for each node. Two running clones of one cluster on one machine that share a runtime directory turn each other's restarts into reboots.
+A node that runs 05be01f4 on the new path does not write the file, so that release keeps the bug.
+
+**Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`.
