@@ -26,7 +26,7 @@ func CompileTransaction(watches []command.Watch, commands [][][]byte, options co
 	return t.Compile(watches)
 }
 
-// BuildCall returns the arguments of the FCALL onetrip_exec that runs commands. No argument may be empty.
+// BuildCall returns the arguments of the FCALL onetrip_exec that runs commands. No key may be empty.
 func BuildCall(commands [][][]byte) [][]byte {
 	formatInteger := func(value int) []byte { return []byte(strconv.Itoa(value)) }
 	var keys, body [][]byte
@@ -35,7 +35,7 @@ func BuildCall(commands [][][]byte) [][]byte {
 		commandKeys, _ := command.GetKeys(arguments) // An invalid command keeps its arguments.
 		for _, argument := range arguments {
 			// Addresses distinguish a key from an equal value.
-			if len(commandKeys) > 0 && &commandKeys[0][0] == &argument[0] {
+			if len(commandKeys) > 0 && len(argument) > 0 && &commandKeys[0][0] == &argument[0] {
 				keyIndex := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, argument) })
 				if keyIndex < 0 {
 					keyIndex, keys = len(keys), append(keys, argument)
