@@ -26,6 +26,8 @@ type entry struct {
 	isReportedPresent bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
 	isLargeValueShared bool
+	// isRewriteCharged means that a call has counted the value toward maxCopiedBytes. The store writes it only once.
+	isRewriteCharged bool
 	// tracked is the latest collection at this key, and handle the one that the running command has opened. Each may be nil.
 	tracked *trackedCollection
 	handle  *collectionHandle

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -15,14 +16,25 @@ import (
 
 // The limits on all scripts of one program together. Results depend on them, so they are part of the log's format.
 const (
-	maxScriptSteps        = 1_000_000
+	// maxScriptArguments bounds the arguments of calls, each of which can cost a command far more than a step.
+	maxScriptArguments    = 500_000
 	maxScriptMemoryBytes  = 16 << 20
 	maxScriptWrittenBytes = 4 << 20
 	maxScriptCallDepth    = 200
 )
 
+// scriptLimits are the limits that depend on the cluster version.
+type scriptLimits struct{ stepCount, keyCount, argumentCount int }
+
+func (x *executor) getScriptLimits() scriptLimits {
+	if x.GetClusterVersion() < 2 {
+		return scriptLimits{stepCount: 1_000_000, keyCount: 8192, argumentCount: math.MaxInt}
+	}
+	return scriptLimits{stepCount: 5_000_000, keyCount: 32_768, argumentCount: maxScriptArguments}
+}
+
 var (
-	errScriptSteps       = registry.NewLimitError("script", maxScriptSteps, "steps")
+	errScriptArguments   = registry.NewLimitError("script", maxScriptArguments, "arguments of calls")
 	errScriptMemory      = registry.NewLimitError("script", maxScriptMemoryBytes, "bytes (16 MiB) of allocations")
 	errScriptWrittenSize = registry.NewLimitError("script", maxScriptWrittenBytes, "bytes (4 MiB) in the arguments of writes")
 	errScriptCommand     = errors.New("ERR Unknown Redis command called from script")
@@ -37,9 +49,10 @@ var executedScripts ScriptCache
 
 // scriptTotals is the state of all scripts of one program.
 type scriptTotals struct {
-	usage        script.Usage
-	writtenBytes int
-	needsRerun   bool // see prepareRerun
+	usage         script.Usage
+	writtenBytes  int
+	argumentCount int
+	needsRerun    bool // see prepareRerun
 	// matcher is nil unless the user is restricted.
 	matcher *scriptKeyMatcher
 	// abortError, unless nil, is the reply of the program, which then has no effect.
@@ -50,6 +63,7 @@ type scriptTotals struct {
 type scriptHost struct {
 	runner     *script.Runner
 	executor   *executor
+	limits     scriptLimits
 	sortedKeys [][]byte
 	// sortedSlots is empty until the script accesses a key outside KEYS. It then has the slots of sortedKeys.
 	sortedSlots []uint16
@@ -83,7 +97,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 		x.reply.BulkBytes += len(reply)
 		x.reply.WriteEncoded(reply)
 	case errors.Is(err, script.ErrStepLimit):
-		err = errScriptSteps
+		err = registry.NewLimitError("script", x.getScriptLimits().stepCount, "steps")
 	case errors.Is(err, script.ErrMemoryLimit):
 		err = errScriptMemory
 	case errors.Is(err, script.ErrDepthLimit):
@@ -97,7 +111,7 @@ func runEval(tx registry.Transaction, arguments [][]byte) error {
 
 func (x *executor) runScript(cached *cachedScript, compiled *script.Script, keys, arguments [][]byte) (reply []byte, err error) {
 	h := scriptHostPool.Get().(*scriptHost)
-	h.executor, h.callCount, h.needsSlot = x, 0, false
+	h.executor, h.limits, h.callCount, h.needsSlot = x, x.getScriptLimits(), 0, false
 	h.isReadOnly = compiled.Flags&script.FlagNoWrites != 0 || hasTrait(x.caller, registry.TraitReadOnly)
 	h.setKeys(keys)
 	h.setPermissions(&x.program.permissions, &x.scripts, x.GetClusterVersion() >= 2)
@@ -109,7 +123,7 @@ func (x *executor) runScript(cached *cachedScript, compiled *script.Script, keys
 	}
 	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),
-		Limits: script.Limits{Steps: maxScriptSteps - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
+		Limits: script.Limits{Steps: h.limits.stepCount - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
 	})
 	usage := h.runner.GetUsage()
 	total.Steps += usage.Steps
@@ -140,7 +154,9 @@ func (h *scriptHost) returnToPool() {
 func (h *scriptHost) CallCommand(arguments [][]byte) (reply []byte, err error) {
 	x, spec := h.executor, h.executor.lookupCommand(arguments[0])
 	h.callCount++
-	switch {
+	switch x.scripts.argumentCount += len(arguments); {
+	case x.scripts.argumentCount > h.limits.argumentCount:
+		return nil, errScriptArguments
 	case spec == nil:
 		return registry.EncodeError(errScriptCommand), nil
 	case !registry.MatchArity(spec.Arity, len(arguments)):

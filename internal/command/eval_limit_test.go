@@ -46,6 +46,15 @@ func TestScriptThatALimitUndidNeverRunsUnderItsToken(t *testing.T) {
 	d.runScript(strings.Join([]string{call, "SET {s}a v", call, "MGET {s}a {s}count => *2 v nil"}, "\n"))
 }
 
+func TestArgumentsOfCallsAreLimited(t *testing.T) {
+	const source = "local members = {} for index = 1, 4998 do members[index] = '' end for _ = 1, ARGV[1] do redis.call('SREM', prefix, unpack(members)) end"
+	for callCount, expected := range map[int]string{100: ":1", 101: "-ERR script exceeds the limit of 500000 arguments of calls"} {
+		if reply := newDatabase(t).runSource(source, callCount); reply != expected {
+			t.Errorf("%d calls of 5000 arguments: reply %q, expected %q", callCount, reply, expected)
+		}
+	}
+}
+
 func splitAtSpaces(line string) (arguments [][]byte) {
 	for word := range strings.SplitSeq(line, " ") {
 		arguments = append(arguments, []byte(word))

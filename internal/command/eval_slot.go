@@ -13,10 +13,8 @@ import (
 
 // A script may access keys outside KEYS if they are in a slot of KEYS, and its proposal declares its slots (rule 20).
 
-// These bound the keys and the runs of a program with such a script. Results depend on them, so they are part of the log's format.
-const maxScriptKeys, maxScriptRuns = 8192, 3
-
-var errScriptKeyCount = registry.NewLimitError("script", maxScriptKeys, "keys")
+// maxScriptRuns bounds the runs of a program with such a script. Results depend on it, so it is part of the log's format.
+const maxScriptRuns = 3
 
 // admitKeys returns an error, which aborts the run, unless the script may access all keys of a command.
 func (h *scriptHost) admitKeys(spec *registry.Spec, arguments [][]byte) error {
@@ -64,8 +62,8 @@ func (x *executor) admitUnlistedKey(key []byte) error {
 	entryCount := len(x.entries.list)
 	e := x.fetchHashedEntry(key, order.HashKey(key))
 	if len(x.entries.list) > entryCount {
-		if entryCount >= maxScriptKeys {
-			return errScriptKeyCount
+		if maxKeyCount := x.getScriptLimits().keyCount; entryCount >= maxKeyCount {
+			return registry.NewLimitError("script", maxKeyCount, "keys")
 		}
 		if x.copiedBytes += e.GetLength(); x.copiedBytes > maxCopiedBytes {
 			return errCopiedSize

@@ -34,7 +34,8 @@ func TestEvalLimitsKeysOutsideKEYS(t *testing.T) {
 	for index := range 17 {
 		d.runLine(fmt.Sprintf("SETRANGE {e}long%d 1000000 x", index+1))
 	}
-	for _, arguments := range []string{"8192 {e}", "17 {e}long"} {
+	for arguments, version := range map[string]byte{"32768 {e}": 0, "8192 {e}": fourthReleaseVersion, "17 {e}long": 0} {
+		d.version = version
 		reply := d.runLine("EVAL redis.call('SET','{e}',1)for--[[]]i=1,ARGV[1]do(redis.pcall)('EXISTS',ARGV[2]..i)end 1 {e} " + arguments)
 		if !strings.Contains(reply, "exceeds the limit") || d.runLine("EXISTS {e}") != ":0" {
 			t.Errorf("%s: reply %q, expected a limit error and no effect", arguments, reply)

@@ -145,7 +145,9 @@ func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction,
 	}
 	keys, _ := appendKeys(nil, spec, copied) // parseCommand has checked them.
 	if err = x.loadCalledKeys(keys); err == nil && hasTrait(&called, registry.TraitRewritesValue) {
-		x.copiedBytes += x.loadEntry(keys[0]).GetLength()
+		if e := x.loadEntry(keys[0]); !e.isRewriteCharged {
+			x.copiedBytes, e.isRewriteCharged = x.copiedBytes+e.GetLength(), x.GetClusterVersion() >= 2
+		}
 	}
 	return called, err
 }

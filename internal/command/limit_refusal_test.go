@@ -54,5 +54,5 @@ func TestReplacingKeysOfFullLuaTableIsWithinStepLimit(t *testing.T) {
 	if reply := replaceKeys("1100"); reply != ":1100" {
 		t.Fatalf("keyCount 1100: reply %q, expected :1100", reply)
 	}
-	knownissue.ExpectFailure(t, func() error { return checkLimitRefusal(t, replaceKeys("1024"), ":1024", "step") })
+	knownissue.ExpectFailure(t, func() error { return checkLimitRefusal(t, replaceKeys("1024"), ":1024", "allocations") })
 }
