@@ -43,6 +43,7 @@ type Transaction struct {
 	tokenError error
 	// tokenClientKey is the key that TOKEN names. The payload has only its slot.
 	tokenClientKey []byte
+	compilation    compilationBudget
 }
 
 // NewTransaction returns an empty transaction.
@@ -57,6 +58,7 @@ func (t *Transaction) returnToPool() {
 	if t.byteCount <= maxPooledTransactionBytes {
 		t.program.clearProgram()
 		t.byteCount, t.specs, t.hasSecondToken, t.tokenError = 0, t.specs[:0], false, nil
+		t.compilation = compilationBudget{}
 		transactionPool.Put(t)
 	}
 }
@@ -86,7 +88,7 @@ func (t *Transaction) AddCommand(spec *registry.Spec, arguments [][]byte) error 
 	} else if spec.ParseToken != nil {
 		t.hasSecondToken = true
 	}
-	err := t.program.addCommand(spec, arguments, t.options)
+	err := t.addInstruction(spec, arguments)
 	if err == nil && spec.ParseToken != nil {
 		t.tokenClientKey = append(t.tokenClientKey[:0], arguments[1]...)
 	}
@@ -149,8 +151,9 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
 }
 
-// addCommand appends one instruction for a queued command.
-func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Options) error {
+// addInstruction appends one instruction for a queued command.
+func (t *Transaction) addInstruction(spec *registry.Spec, arguments [][]byte) error {
+	p, options := &t.program, t.options
 	switch {
 	case spec.Name == "once":
 		return errors.New("ERR ONCE is not allowed inside MULTI; queue TOKEN instead")
@@ -166,6 +169,10 @@ func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Op
 		}
 	}
 	parsed, err := parseClientCommand(spec, arguments, options)
+	if err == nil && isScriptCommand(spec) {
+		compiled, _ := options.Scripts.LoadScript(parsed.Invocation.Arguments[1]) // parseClientCommand has compiled it.
+		err = t.compilation.addScript(compiled)
+	}
 	if err != nil && registry.IsRefusal(err) {
 		return err
 	} else if err != nil {

@@ -1,10 +1,12 @@
 package command_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
 )
 
 // fourthReleaseVersion is the payload version of release 05be01f4.
@@ -51,6 +53,21 @@ func TestArgumentsOfCallsAreLimited(t *testing.T) {
 	for callCount, expected := range map[int]string{100: ":1", 101: "-ERR script exceeds the limit of 500000 arguments of calls"} {
 		if reply := newDatabase(t).runSource(source, callCount); reply != expected {
 			t.Errorf("%d calls of 5000 arguments: reply %q, expected %q", callCount, reply, expected)
+		}
+	}
+}
+
+func TestCompilationOfATransactionIsLimited(t *testing.T) {
+	for _, test := range []struct {
+		elementCount, distinctCount, scriptCount int
+		isAccepted                               bool
+	}{{40_000, 2, 2, true}, {40_000, 2, 3, false}, {40_000, 1, 4, true}, {2000, 5, 100, true}} {
+		var commands [][][]byte
+		for index := range test.scriptCount {
+			commands = append(commands, splitAtSpaces(fmt.Sprintf("EVAL return{%s%d} 0", strings.Repeat("1,", test.elementCount), index%test.distinctCount)))
+		}
+		if _, err := commandtest.CompileTransaction(nil, commands, command.Options{Scripts: new(command.ScriptCache)}); (err == nil) != test.isAccepted {
+			t.Errorf("%+v: the error is %v", test, err)
 		}
 	}
 }

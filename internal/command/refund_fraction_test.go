@@ -30,6 +30,14 @@ func TestRefundThatCannotBeAddedIsRefused(t *testing.T) {
 	newFourthReleaseDatabase(t).runScript(writes + "ONEXPIRE {e}hold {e}text 1 => +OK \n INCRBYFLOAT {e}wallet 1e200")
 }
 
+func TestStoreCommandsDoNotReplaceACounter(t *testing.T) {
+	for _, line := range []string{"SINTERSTORE {e}stock {e}set", "ZUNIONSTORE {e}stock 1 {e}set", "ZRANGESTORE {e}stock {e}sorted 0 -1"} {
+		script := holdScript + "\n MULTI SADD {e}set a; ZADD {e}sorted 1 a \n" + line
+		newDatabase(t).runScript(script + " => " + counterValueReply + "\n advance 6s \n sweep \n GET {e}stock => 14")
+		newFourthReleaseDatabase(t).runScript(script + " => :1")
+	}
+}
+
 func TestBitOperationKeepsTheRefundsThatNameItsDestination(t *testing.T) {
 	const script = holdScript + `
 		MULTI SET {e}source 7; EXPIRE {e}stock 1; ONEXPIRE {e}stock {e}total 1

@@ -15,7 +15,7 @@ Row W8, scripts `bullmq_fails_successful_jobs`, `bullmq_never_recovers_stalled_j
 | A group of 20,000, which still exceeds the work limit | 2.9 million | 25 MiB | 3 | 159 ms |
 
 An argument of a call costs under three steps, but `XACK` executes 800 basic blocks for it. Five times the steps would have broken the [bound on cost](uncharged-work-stalls-partition.md),
-and a higher charge would have refused scripts that work today. So the arguments have a limit of their own, 500,000, which is more than `unpack` could pass in a million steps.
+and a higher charge would have refused scripts that work today. So the arguments have a limit of their own, 500,000, where the check's script passed about 370,000 in a million steps.
 
 **Cost.** An endless script now occupies its partition five times as long.
 

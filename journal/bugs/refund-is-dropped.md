@@ -7,9 +7,9 @@ Row L11, scripts `refund_to_fraction_is_dropped` and `bitop_cancels_refunds_of_c
 **Causes.** A refund skipped every value but an integer. `BITOP` overwrote by a deletion and a creation, which ends the counter's incarnation.
 
 **Fix,** under cluster version 2. A refund is added exactly to any decimal number, which keeps its decimal places, so the sum is the same in every order. `BITOP` uses the overwrite of `SET`.
-`ONEXPIRE` refuses a counter that is no such number of up to 128 bytes, and `INCRBYFLOAT` refuses to make a counter longer.
+`ONEXPIRE` refuses a counter that is no such number of up to 128 bytes, and `INCRBYFLOAT` refuses to make a counter longer. A `STORE` command refuses to replace a counter by a collection, as `RENAME` does.
 
 The proposal was to refuse every write that makes a counter a non-integer. But the right sum exists for a fraction, and a counter stays marked after its last hold, so `SET` of a text would have been refused for good.
 A client that overwrites a counter with a text still gets no refund while the text is there, as the manual says.
 
-**Tests.** `TestRefundIsAddedToAFraction`, `TestRefundThatCannotBeAddedIsRefused`, `TestBitOperationKeepsTheRefundsThatNameItsDestination`.
+**Tests.** `TestRefundIsAddedToAFraction`, `TestRefundThatCannotBeAddedIsRefused`, `TestStoreCommandsDoNotReplaceACounter`, `TestBitOperationKeepsTheRefundsThatNameItsDestination`.

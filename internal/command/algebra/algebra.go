@@ -213,6 +213,9 @@ func StoreMembers[C any](tx registry.Transaction, destination []byte, members []
 	if err := registry.ChargeMembers(tx, len(members), registry.UpdateCostBytes); err != nil {
 		return err
 	}
+	if err := tx.LoadKey(destination).CheckCounterValue(nil); err != nil && len(members) > 0 {
+		return err
+	}
 	tx.LoadKey(destination).RemoveValue()
 	target, err := open(tx, destination)
 	for index := 0; err == nil && index < len(members); index++ {

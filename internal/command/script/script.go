@@ -25,8 +25,8 @@ const (
 
 var flagNames = []string{"no-writes", "allow-oom", "allow-stale", "no-cluster", "allow-cross-slot-keys"}
 
-// compileStepLimit admits about 200,000 tokens. It may never be lowered, because logged scripts must compile.
-const compileStepLimit = 10_000_000
+// CompileStepLimit admits about 200,000 tokens. It may never be lowered, because logged scripts must compile.
+const CompileStepLimit = 10_000_000
 
 // Script is a compiled script. It is immutable, and safe for concurrent use.
 type Script struct {
@@ -64,7 +64,7 @@ func CompileSource(source string) (*Script, error) {
 		}
 		source = source[len(line):]
 	}
-	if compiled.prototype, compiled.CompileSteps, err = lua.CompileChunk(source, "@user_script", compileStepLimit); err != nil {
+	if compiled.prototype, compiled.CompileSteps, err = lua.CompileChunk(source, "@user_script", CompileStepLimit); err != nil {
 		return nil, fmt.Errorf("Error compiling script (new function): %w", err)
 	}
 	return compiled, nil

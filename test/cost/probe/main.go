@@ -38,6 +38,8 @@ type request struct {
 	name          string
 	buildCommands func() [][][]byte
 	permissions   *command.KeyPermissions
+	// mayBeRefused lets the client's node refuse the request. Otherwise that shows a mistake in it.
+	mayBeRefused bool
 }
 
 func requireNoError(err error) {
@@ -82,7 +84,7 @@ func measureRequest(state command.State, r request) (isBounded bool) {
 	runtime.ReadMemStats(&before)
 	go func() {
 		reply, err := runCommands(state, commands, r.permissions)
-		if err != nil {
+		if err != nil && !r.mayBeRefused {
 			log.Fatalf("%s is not accepted: %v", r.name, err)
 		}
 		replies <- reply
@@ -112,7 +114,7 @@ func main() {
 	version.Activate(formats.MaxCluster)
 	selection, state := regexp.MustCompile(*pattern), frozenState{buildState()}
 	exitCode := 0
-	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests()) {
+	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests()) {
 		if index%*shardCount == *shardIndex && selection.MatchString(r.name) && !measureRequest(state, r) {
 			exitCode = 1
 		}

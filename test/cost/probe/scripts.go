@@ -72,10 +72,20 @@ func listKeyRequests() (requests []request) {
 	addRequest("patterns and distinct keys", "redis.call('EXISTS', KEYS[1] .. index)", permittedKey, patterns...)
 	addRequest("patterns and acl_check_cmd", "redis.acl_check_cmd('EXISTS', KEYS[1] .. index)", permittedKey, patterns...)
 	addRequest("a long pattern and a long argument", "redis.acl_check_cmd('EXISTS', ARGV[1])", "{k}", "{k}", longWords["$pattern"][:4000]+"b")
-	return append(requests, request{name: "keys: a transaction of distinct long scripts", buildCommands: func() (commands [][][]byte) {
-		for index := range 24 {
-			commands = slices.Concat(commands, buildEval(fmt.Sprintf("if false then return {%s%d} end", strings.Repeat("1,", 80_000), index), nil, nil))
-		}
-		return commands
-	}})
+	return requests
+}
+
+// listCompilationRequests has transactions whose sources have about 4 MiB.
+func listCompilationRequests() (requests []request) {
+	for _, distinctCount := range []int{1, 2, 24} {
+		name := fmt.Sprintf("compilation of %d distinct scripts", distinctCount)
+		requests = append(requests, request{name: name, mayBeRefused: distinctCount > 1, buildCommands: func() (commands [][][]byte) {
+			for index := range 24 {
+				source := fmt.Sprintf("if false then return {%s%d} end", strings.Repeat("1,", 80_000), index%distinctCount)
+				commands = slices.Concat(commands, buildEval(source, nil, nil))
+			}
+			return commands
+		}})
+	}
+	return requests
 }
