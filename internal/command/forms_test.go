@@ -21,6 +21,9 @@ import (
 
 var formSeeds = flag.Uint64("form-seeds", 1, "number of random sequences of each type of value that run in every form")
 
+// backlogTemplates cover the stream command that Redis lacks.
+var backlogTemplates = []string{"XADD key newid entryfields", "XGROUP CREATE key g1 0", "XBACKLOG STREAMS key key readid readid", "XBACKLOG GROUP g1 STREAMS key >"}
+
 // commandForm is one way to send a data command. run returns the reply that the command would have alone.
 type commandForm struct {
 	name                    string
@@ -64,7 +67,9 @@ func listCommandForms() (forms []commandForm) {
 	for _, form := range []commandForm{
 		{name: "alone", run: (*database).runCommand},
 		{name: "ONCE", hasToken: true, run: func(d *database, arguments [][]byte) string { return d.runCommand(slices.Concat(once, arguments)) }},
-		{name: "MULTI", run: func(d *database, arguments [][]byte) string { return unwrapReply(d.runTransaction([][][]byte{arguments})) }},
+		{name: "MULTI", run: func(d *database, arguments [][]byte) string {
+			return unwrapReply(d.runTransaction([][][]byte{arguments}))
+		}},
 		{name: "MULTI with TOKEN", hasToken: true, run: func(d *database, arguments [][]byte) string {
 			return unwrapReply(d.runTransaction([][][]byte{buildTokenCommand(arguments), arguments}))
 		}},
@@ -186,7 +191,7 @@ func TestEveryCommandIsAlikeInEveryForm(t *testing.T) {
 			uncovered[spec.Name] = true
 		}
 	}
-	for groupIndex, templates := range listTemplateGroups() {
+	for groupIndex, templates := range append(listTemplateGroups(), backlogTemplates) {
 		for seed := range 2 * *formSeeds {
 			random, d := newGenerator(seed<<8+uint64(groupIndex), keyCount), newDatabase(t)
 			random.hasSeveralSlots = seed%2 == 1
