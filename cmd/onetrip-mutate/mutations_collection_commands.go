@@ -3,6 +3,9 @@ package main
 // collectionCommandMutations breaks the rules by which a pop loses no member.
 var collectionCommandMutations = []mutation{
 	{"pops: a disconnected client pops a member", "frontend/server/blocking.go",
-		"fiber.HasPeerClosed(c.socket)", "fiber.HasPeerClosed(c.socket) && false",
+		"isDrained || hasClosed;", "isDrained || hasClosed && false;",
 		"frontend/server.TestDisconnectedWaiterPopsNothing"},
+	{"pops: a waiter ignores the alert close_notify", "frontend/server/blocking.go",
+		"c.readAhead.err != nil || fiber", "fiber",
+		"frontend/server.TestWaiterThatSendsCloseNotifyPopsNothing"},
 }

@@ -12,7 +12,7 @@ var countCommandsByType = map[rowformat.ValueType]string{rowformat.TypeList: "ll
 
 // Wait describes what a blocking command waits for after a null reply.
 type Wait struct {
-	// QueueName is equal only for waits whose probes of one key are equal.
+	// QueueName is short, and equal only for waits whose probes of one key are equal.
 	QueueName string
 	// Timeout is 0 if there is none.
 	Timeout time.Duration

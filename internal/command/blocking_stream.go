@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -79,12 +80,36 @@ func ReplaceCursors(arguments [][]byte, reply []byte) (replaced [][]byte, isEmpt
 	return replaced, entryCount == 0
 }
 
+// PinLastEntryCursors returns the arguments for the attempts after a null reply. That shows that each stream with the ID "+" of
+// an XREAD was empty, so all its entries are new. An attempt that resolved "+" again would skip all but the last.
+func PinLastEntryCursors(spec *registry.Spec, arguments [][]byte) [][]byte {
+	if spec.Blocking.Type != rowformat.TypeStream {
+		return arguments
+	}
+	request, _ := stream.ParseRead(arguments) // IsBlocking has parsed them.
+	pinned := slices.Clone(arguments)
+	for index, id := range request.IDs {
+		if string(id) == "+" {
+			pinned[len(pinned)-len(request.IDs)+index] = []byte("0-0")
+		}
+	}
+	return pinned
+}
+
+// computeQueueName returns a digest, since a waitqueue.Table hashes the name for each key.
+func computeQueueName(request *stream.ReadRequest) string {
+	digest := sha256.New()
+	if request.HasGroup {
+		_, _ = fmt.Fprintf(digest, "group %s", request.GroupName)
+	} else {
+		_, _ = fmt.Fprintf(digest, "read %q %q", request.Keys, request.IDs)
+	}
+	return string(digest.Sum(nil))
+}
+
 func compileStreamWait(arguments [][]byte) (Wait, error) {
 	request, err := stream.ParseRead(arguments)
-	wait := Wait{QueueName: fmt.Sprintf("read %q %q", request.Keys, request.IDs), Timeout: request.Timeout}
-	if request.HasGroup {
-		wait.QueueName = "group " + string(request.GroupName)
-	}
+	wait := Wait{QueueName: computeQueueName(&request), Timeout: request.Timeout}
 	wait.CountServable = func(reply []byte) int {
 		switch _, entryCount := decodeBacklog(reply); {
 		case request.HasGroup && (bytes.HasPrefix(reply, []byte("-NOGROUP")) || bytes.HasPrefix(reply, []byte("-WRONGTYPE"))):

@@ -41,11 +41,11 @@ func iterateInstructionKeys(i *registry.Instruction) iter.Seq[[]byte] {
 func (p *program) serializeInstruction(c *codec.Coder, i *registry.Instruction) {
 	header := uint8(i.Opcode)<<1 | codec.SelectFlag[uint8](i.Options != 0, 1)
 	codec.Unsigned(c, &header)
-	if registry.Opcode(header>>1) >= registry.OpcodeCount {
+	if decodeOpcode(header) >= registry.OpcodeCount {
 		c.Fail("unknown opcode %d", header>>1)
 		header = 0
 	}
-	i.Opcode = registry.Opcode(header >> 1)
+	i.Opcode = decodeOpcode(header)
 	if header&1 != 0 {
 		codec.Unsigned(c, &i.Options)
 	}
@@ -114,3 +114,6 @@ func (p *program) allocateWords(wordCount int) [][]byte {
 	p.words = p.words[:end]
 	return p.words[end-wordCount : end : end]
 }
+
+// decodeOpcode takes the first byte of an instruction.
+func decodeOpcode(header uint8) registry.Opcode { return registry.Opcode(header >> 1) }

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/consensus/order"
+import (
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
 
 // VisitKeys visits the client keys that payload watches or accesses, possibly with duplicates. key is valid
 // only during the call of visit. It visits nothing if payload is malformed.
@@ -42,4 +46,15 @@ func VisitReturnedRows(payload []byte, visit func(storageKey []byte)) {
 	if err == nil {
 		x.program.visitReturnedKeys(func(key []byte) { visit(x.buildRecordKey(key, order.HashKey(key))) })
 	}
+}
+
+// IsStaleGet reports whether a compiled payload is one STALEGET, which reads only the records of its keys. It decodes no key.
+func IsStaleGet(payload []byte) bool {
+	var p program
+	var header uint8
+	decoder := codec.NewDecoder(payload)
+	p.detectKeyTable(payload)
+	p.serializeHeader(decoder)
+	codec.Unsigned(decoder, &header)
+	return !p.isTransaction && decodeOpcode(header) == registry.OpcodeStaleGet
 }

@@ -108,6 +108,10 @@ func (p *Partition) startBackgroundRead(operation command.Operation, through ord
 		if runningCount.Add(-1) == maxBackgroundReads-1 {
 			p.inbox.wakeLoop()
 		}
+		if reply == nil { // Only the loop could start a linearizable read instead.
+			done(router.ReplyNoQuorum)
+			return
+		}
 		done(router.NewExecutedReply(reply))
 	})
 	if !isStarted {

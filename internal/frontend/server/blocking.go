@@ -20,6 +20,8 @@ const (
 	waiterCheckInterval = time.Second
 	// remoteProbeInterval replaces it for the first waiter of a key whose replica is at another node of the site.
 	remoteProbeInterval = 50 * time.Millisecond
+	// awaitedKeyOverheadBytes is about the memory of an awaited key's arguments, probe and queue, without the probe's payload.
+	awaitedKeyOverheadBytes = 1 << 10
 )
 
 // blockedCommand is a blocking command whose attempts have found no member.
@@ -31,6 +33,8 @@ type blockedCommand struct {
 	deadline time.Time
 	// isSignaled is guarded by pipeline.mutex.
 	isSignaled bool
+	// failure is the reply if the wait has ended before its deadline.
+	failure error
 }
 
 // runBlockingCommand returns once it has queued the reply, has ended the connection, or has an error to queue.
@@ -41,8 +45,13 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 	if !isEmpty {
 		return err
 	}
+	arguments = command.PinLastEntryCursors(spec, arguments)
 	wait, err := command.CompileWait(spec, arguments)
 	if err != nil {
+		return err
+	}
+	defer c.releaseWaitMemory()
+	if err := c.chargeWaitMemory(wait); err != nil {
 		return err
 	}
 	blocked := c.startWait(wait, startTime)
@@ -58,10 +67,26 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 		}
 		blocked.waiter.ReleaseClaim()
 	}
-	if !c.isQuitting {
+	if !c.isQuitting && blocked.failure == nil {
 		c.queueReply([]byte(resp.NullArray))
 	}
+	return blocked.failure
+}
+
+func (c *connection) chargeWaitMemory(wait command.Wait) error {
+	for index := range wait.Probes {
+		c.waitBytes += cap(wait.Probes[index].Payload) + awaitedKeyOverheadBytes
+	}
+	if err := c.checkInputMemory(c.requests.GetBufferSize()); err != nil {
+		return err
+	}
+	c.updateInputMemory()
 	return nil
+}
+
+func (c *connection) releaseWaitMemory() {
+	c.waitBytes = 0
+	c.updateInputMemory()
 }
 
 func isNullReply(reply []byte) bool {
@@ -110,6 +135,8 @@ func (c *connection) runOperation(operation command.Operation, isWithheld func(r
 		}
 		return replies[0]
 	})
+	// The writer releases blocked keys only while the reader waits for input. A later attempt follows this one, and so keeps its order.
+	c.readAvailableInput(1)
 	if !c.waitForBackend(func() bool { return results.pendingCount == 0 }) {
 		return nil
 	}
@@ -159,13 +186,25 @@ func (b *blockedCommand) waitForClaim() bool {
 		if !b.deadline.IsZero() {
 			interval = min(interval, time.Until(b.deadline))
 		}
-		b.connection.pipeline.waitUntil(time.Now().Add(interval), func() bool { return b.isSignaled })
+		b.waitForSignal(time.Now().Add(interval))
 	}
 	return false
 }
 
+// waitForSignal reads the connection's input meanwhile, and also returns at its end, at its limit and at deadline.
+func (b *blockedCommand) waitForSignal(deadline time.Time) {
+	c, p := b.connection, b.connection.pipeline
+	for isFinished := false; !isFinished && c.readAvailableInput(maxReadAheadBytes) && c.readAhead.err == nil; {
+		p.mutex.Lock()
+		if isFinished = p.isAborted || b.isSignaled || time.Until(deadline) <= 0; !isFinished {
+			p.readerWake.WaitUntil(p.reader, &p.mutex, deadline)
+		}
+		p.mutex.Unlock()
+	}
+}
+
 // endIfAbandoned consumes the signal. If the client has disconnected or the node drains, it ends the connection
-// without a reply and without running later commands, and returns true.
+// without a reply and without running later commands, and returns true. If unread input could hide a disconnect, it fails the command.
 func (b *blockedCommand) endIfAbandoned() bool {
 	c := b.connection
 	c.pipeline.mutex.Lock()
@@ -173,8 +212,12 @@ func (b *blockedCommand) endIfAbandoned() bool {
 	b.isSignaled = false
 	c.pipeline.mutex.Unlock()
 	isDrained := c.server.isDraining.Load() && !c.hasTransaction.Load() || c.inputState.Load() == inputStopped
-	c.isQuitting = isAborted || isDrained || fiber.HasPeerClosed(c.socket)
-	return c.isQuitting
+	isInputRead := c.readAvailableInput(maxReadAheadBytes)
+	hasClosed := c.readAhead.err != nil || fiber.HasPeerClosed(c.socket)
+	if c.isQuitting = isAborted || isDrained || hasClosed; !c.isQuitting && !isInputRead {
+		b.failure = errReadAheadSize
+	}
+	return c.isQuitting || b.failure != nil
 }
 
 // probeKeys tries to claim a member of each key whose first waiter it is. Otherwise it returns the time until its next call.
@@ -196,9 +239,10 @@ func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 // runProbe returns the number of attempts that the key of probe can serve.
 func (b *blockedCommand) runProbe(probe command.Operation) int {
 	c := b.connection
-	var reply []byte // guarded by pipeline.mutex
-	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { c.pipeline.resumeReader(func() { reply = result }) })
-	if !c.waitForBackend(func() bool { return reply != nil }) {
+	var reply []byte // guarded by pipeline.mutex, like isAnswered
+	isAnswered := false
+	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { c.pipeline.resumeReader(func() { reply, isAnswered = result, true }) })
+	if !c.waitForBackend(func() bool { return isAnswered }) {
 		return 0
 	}
 	return b.wait.CountServable(reply)

@@ -24,7 +24,7 @@ const (
 // closeAfterReplies follows the last request. A client that only closes its sending side still gets every reply.
 func (c *connection) closeAfterReplies() {
 	c.flushDeferredReplies()
-	c.requests, c.transaction = nil, transaction{}
+	c.requests, c.readAhead, c.transaction = nil, readAheadBuffer{}, transaction{}
 	c.closeSubscriber()
 	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()

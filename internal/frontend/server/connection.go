@@ -50,7 +50,7 @@ type connection struct {
 	isWriterFinished atomic.Bool
 	isSubscribed     atomic.Bool
 	sentBytes        atomic.Uint64
-	// inputMemory has the buffer of requests, and transaction.
+	// inputMemory has the buffer of requests, readAhead, transaction and waitBytes.
 	inputMemory memoryAccount
 
 	// identityMutex guards the writes to identity and activity, and their reads by other connections.
@@ -60,6 +60,7 @@ type connection struct {
 
 	// Owned by the reader fiber.
 	requests        *resp.RequestReader
+	readAhead       readAheadBuffer
 	transaction     transaction
 	permissions     permissionCache
 	deferred        deferredReplies
@@ -68,6 +69,8 @@ type connection struct {
 	arrivals        arrivalTracker
 	isQuitting      bool
 	hasReadTimedOut bool
+	// waitBytes is the memory of the blocking command that waits.
+	waitBytes int
 	// loginDeadline is zero after the login.
 	loginDeadline time.Time
 	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.

@@ -22,11 +22,11 @@ type clientInput struct {
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
-	c.hasPartialRequest.Store(c.requests.HasBufferedInput() || c.transaction.isOpen)
+	c.hasPartialRequest.Store(c.requests.HasBufferedInput() || c.transaction.isOpen || !c.readAhead.isEmpty())
 	if c.server.isDraining.Load() && !c.hasTransaction.Load() {
 		return 0, io.EOF
 	}
-	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
+	c.updateInputMemory()
 	if i.wasSkipping && !c.requests.IsSkipping() && !c.transaction.isLarge() {
 		c.inputWait.endWait()
 	}
@@ -63,7 +63,9 @@ func (c *connection) beginInputWait() time.Time {
 // readSocket may return fiber.ErrNoInput if deadline is zero, which it is only between two requests.
 func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, err error) {
 	c.publishCommandCount()
-	if !deadline.IsZero() {
+	if !c.readAhead.isEmpty() {
+		size, err = c.readAhead.Read(buffer)
+	} else if !deadline.IsZero() {
 		size, err = c.socket.Read(c.pipeline.reader, buffer, deadline)
 	} else if size, err = c.socket.TryRead(c.pipeline.reader, buffer); size == 0 {
 		if errors.Is(err, fiber.ErrNoInput) && fiber.HasPartialRecord(c.socket) {
@@ -77,9 +79,18 @@ func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, er
 	return size, err
 }
 
-// checkInputMemory returns errClientMemory unless the connection may hold its transaction and a buffer of bufferSize bytes.
+// countInputBytes returns what inputMemory has with a buffer of requests of bufferSize bytes.
+func (c *connection) countInputBytes(bufferSize int) int {
+	return bufferSize + c.readAhead.data.Cap() + c.transaction.heldBytes + c.waitBytes
+}
+
+func (c *connection) updateInputMemory() {
+	c.inputMemory.setHeldBytes(c.countInputBytes(c.requests.GetBufferSize()))
+}
+
+// checkInputMemory returns errClientMemory unless the connection may hold its input with a buffer of bufferSize bytes.
 func (c *connection) checkInputMemory(bufferSize int) error {
-	if !c.inputMemory.canHold(bufferSize+c.transaction.heldBytes, 1) {
+	if !c.inputMemory.canHold(c.countInputBytes(bufferSize), 1) {
 		return errClientMemory
 	}
 	return nil

@@ -238,3 +238,12 @@ func HasPartialRecord(socket Socket) bool {
 	secured, isSecured := socket.(*tlsSocket)
 	return isSecured && secured.records.hasPartialRecord.Load()
 }
+
+// CanTryRead reports whether TryRead of socket never waits.
+func CanTryRead(socket Socket) bool {
+	if secured, isSecured := socket.(*tlsSocket); isSecured {
+		socket = secured.records.socket
+	}
+	_, isBlocking := socket.(*blockingSocket)
+	return !isBlocking
+}

@@ -14,9 +14,12 @@ import (
 const payloadBytesPerChange = 8
 
 // ReadInBackground is ReadThrough for a STALEGET of slots, but calls done with the reply on another goroutine. That reads the store at
-// the last checkpoint, under a copy of the slots' later changes. It returns false, and does nothing, if ReadThrough is cheaper than
-// that copy. Later checkpoints wait for the reads in progress, so the caller must bound them.
+// the last checkpoint, under a copy of the slots' later changes. It returns false, and does nothing, for any other payload, or if
+// ReadThrough is cheaper than that copy. Later checkpoints wait for the reads in progress, so the caller must bound them.
 func (m *Machine) ReadInBackground(through order.Position, now order.Interval, payload []byte, slots slotmap.Table, done func(reply []byte)) bool {
+	if !command.IsStaleGet(payload) {
+		return false
+	}
 	changes, isComplete := m.overlay.journal.copySlotChanges(through, slots, len(payload)/payloadBytesPerChange)
 	if !isComplete {
 		return false
