@@ -62,10 +62,16 @@ func testGoExecHelper(t *testing.T, client redis.Cmdable) {
 	}
 }
 
-func TestIoredisKeyPrefixCoversCallsAndSkipsOnce(t *testing.T) {
+func TestIoredisRunsNoTransactionWithoutItsWatch(t *testing.T) {
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	runNodeScript(t, "watch.js", "ioredis", address, "stock")
+	testutil.RequireNoError(t, checkValue(t, newPlainClient(t, &redis.Options{Addr: address}), "stock", "0"))
+}
+
+func TestIoredisWritesNoKeyWithoutItsPrefix(t *testing.T) {
 	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
 	runNodeScript(t, "prefix.js", "ioredis", address, "app:", "{show}seat")
 	direct := newPlainClient(t, &redis.Options{Addr: address})
 	testutil.RequireNoError(t, checkValue(t, direct, "app:{show}seat", "first"))
-	testutil.RequireNoError(t, checkValue(t, direct, "{show}seat", "unprefixed"))
+	expectResult(t, direct.Exists(t.Context(), "{show}seat"), "0")
 }

@@ -40,10 +40,6 @@ func TestResentWriteWithoutTokenRunsTwice(t *testing.T) {
 func TestGuardDoesNotCoverWriteOnAnotherConnection(t *testing.T) {
 	nodes := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes
 	direct := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
-	t.Run("WATCH before a reconnect of ioredis", func(t *testing.T) {
-		runNodeScript(t, "watch.js", "ioredis", nodes[0].ClientAddress, "stock")
-		testutil.RequireNoError(t, checkValue(t, direct, "stock", "-1"))
-	})
 	t.Run("CHECK outside MULTI in a cluster pipeline", func(t *testing.T) {
 		const checkedKey, writtenKey = "a", "b" // slots 15495 and 3300
 		client := redis.NewClusterClient(&redis.ClusterOptions{ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {

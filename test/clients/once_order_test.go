@@ -19,86 +19,48 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// checkOnceOrder sends up to pipelineCount pipelines of two ONCE writes on one key to the shard addresses, and returns
-// an error if the first write takes effect last. A firstKeyPosition of 0 is the default of go-redis.
-func checkOnceOrder(t *testing.T, newClient func(*testing.T, string) *redis.ClusterClient, pipelineCount int, firstKeyPosition int8) error {
+func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
 	seed := startShardedCluster(t)
-	client := newClient(t, seed.ShardAddress)
+	client := newClusterClient(t, seed.ShardAddress)
 	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
-	for index := range pipelineCount {
+	for index := range 100 {
 		key := fmt.Sprint("seat", index)
 		testutil.WaitUntil(t, "both writes of "+key+" succeed", func() bool {
 			key += "'" // A failed attempt may have run one write.
 			pipeline := client.Pipeline()
 			tags := []string{"{a}", "{b}"} // slots 15495 and 3300, which have different masters
 			for writeIndex, value := range []string{"held", "sold"} {
-				write := redis.NewCmd(t.Context(), "ONCE", tags[(index+writeIndex)%2]+key, "SET", key, value)
-				write.SetFirstKeyPos(firstKeyPosition)
-				testutil.RequireNoError(t, pipeline.Process(t.Context(), write))
+				pipeline.Do(t.Context(), "ONCE", tags[(index+writeIndex)%2]+key, "SET", key, value)
 			}
 			_, err := pipeline.Exec(t.Context())
 			return err == nil
 		})
-		if err := checkValue(t, plain, key, "sold"); err != nil {
-			return err
+		testutil.RequireNoError(t, checkValue(t, plain, key, "sold"))
+	}
+}
+
+// The client routes each ONCE by its token. Each round has new connections, which no node has refused anything.
+func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
+	seed := waitForShards(t, cluster)
+	requireRefusals := func(tokenTags ...string) {
+		t.Helper()
+		pipeline := newUnnamedClusterClient(t, seed.ShardAddress).Pipeline()
+		for index, tag := range tokenTags {
+			pipeline.Do(t.Context(), "ONCE", tag+"token", "SET", "a", index)
 		}
-	}
-	return nil
-}
-
-func TestClusterPipelineKeepsOrderOfOnceWithKeyPosition(t *testing.T) {
-	testutil.RequireNoError(t, checkOnceOrder(t, newUnnamedClusterClient, 20, 3))
-}
-
-func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
-	testutil.RequireNoError(t, checkOnceOrder(t, newClusterClient, 100, 0))
-}
-
-// requireMisroutedWriteIsRefused pipelines two ONCE writes on one key. client routes each by its token, which is in the slot
-// of the key for exactly one of them.
-func requireMisroutedWriteIsRefused(t *testing.T, client *redis.ClusterClient, plain *redis.Client, pipelineIndex int) {
-	t.Helper()
-	tags, values, routedIndex := []string{"{a}", "{b}"}, []string{"held", "sold"}, pipelineIndex%2
-	key, pipeline := fmt.Sprint(tags[routedIndex], "seat", pipelineIndex), client.Pipeline()
-	for writeIndex, value := range values {
-		pipeline.Do(t.Context(), "ONCE", tags[writeIndex]+key, "SET", key, value)
-	}
-	writes, _ := pipeline.Exec(t.Context()) // Each write carries its error.
-	if writes[routedIndex].Err() != nil || !redis.HasErrorPrefix(writes[1-routedIndex].Err(), "ONCE was not run") {
-		t.Fatalf("pipeline %d gave %v, expected the refusal of write %d only", pipelineIndex, writes, 1-routedIndex)
-	}
-	testutil.RequireNoError(t, checkValue(t, plain, key, values[routedIndex]))
-}
-
-// newMisroutingClient returns an unnamed client with a fixed topology of two masters, each of which has refused a command
-// on its pipeline connection. Before that, a stall makes the connection equal to a correct client's at a substitute.
-func newMisroutingClient(t *testing.T, shardAddress string) (client *redis.ClusterClient) {
-	ranges := waitForTopology(t, newPlainClient(t, &redis.Options{Addr: shardAddress, DisableIdentity: true}), 2)
-	testutil.WaitUntil(t, "both masters refuse a misrouted ONCE", func() bool {
-		client = redis.NewClusterClient(&redis.ClusterOptions{
-			DisableIdentity: true, ReadTimeout: programTimeout, // A timeout would replace the connection.
-			ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) { return ranges, nil },
-		})
-		for tokenTag, key := range map[string]string{"{a}": "{b}probe", "{b}": "{a}probe"} {
-			pipeline := client.Pipeline()
-			pipeline.Do(t.Context(), "ONCE", tokenTag+key, "DEL", key)
-			if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(err, "ONCE was not run") {
-				_ = client.Close()
-				return false
+		writes, _ := pipeline.Exec(t.Context()) // Each write carries its error.
+		for _, write := range writes {
+			if !redis.HasErrorPrefix(write.Err(), "ONCE was not run") {
+				t.Fatalf("the pipeline gave %v, expected only refusals", writes)
 			}
 		}
-		return true
-	})
-	t.Cleanup(func() { _ = client.Close() })
-	return client
-}
-
-func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
-	seed := startShardedCluster(t)
-	client, plain := newMisroutingClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
-	for pipelineIndex := range 100 {
-		requireMisroutedWriteIsRefused(t, client, plain, pipelineIndex)
 	}
+	requireRefusals("{a}", "{b}")
+	requireRefusals("{b}", "{a}")
+	cluster.ApplyFault("pause", "site0/1") // the owner of the key a
+	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 1)
+	requireRefusals("{b}")
 }
 
 func TestGlidePipelineKeepsOrder(t *testing.T) {

@@ -28,8 +28,6 @@ const (
 	// names an unknown partition, the interval starts at slotPollInterval and grows to maxUrgentExchangeInterval.
 	maxExchangeInterval       = 10 * time.Second
 	maxUrgentExchangeInterval = 2 * time.Second
-	// fetchTimeout bounds the wait of a client connection for the hints of another node of its site.
-	fetchTimeout = 400 * time.Millisecond
 )
 
 var errNoBootstrap = fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
@@ -97,19 +95,10 @@ func (s *Service) publishLayout() server.Layout {
 	v := s.Views.Load()
 	current := server.Layout{Cluster: v.Cluster, Placement: v.Placement, Slots: s.Router.GetSlotTable(), Unserved: s.Router.ListInterruptedPartitions()}
 	if !current.IsEqual(s.publishedLayout) {
-		current.FetchSlots = s.fetchSlots
 		s.Server.Reconfigure(current)
 		s.publishedLayout = current
 	}
 	return current
-}
-
-// fetchSlots implements server.Layout.FetchSlots.
-func (s *Service) fetchSlots(member config.NodeID) {
-	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
-	defer cancel()
-	_ = s.ExchangeHintsWith(ctx, member)
-	s.publishLayout()
 }
 
 // ProbeSite implements server.datadir.Options.ProbeSite.

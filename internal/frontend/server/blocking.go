@@ -228,7 +228,7 @@ func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 			if b.waiter.ClaimMember(key, b.runProbe(probe)) {
 				return true, 0
 			}
-			if !hasSlot(b.connection.server.view.Load().ownedSlots, probe.Slot) {
+			if b.connection.server.view.Load().ownedSlots.FindRun(probe.Slot).Version == 0 {
 				interval = remoteProbeInterval
 			}
 		}

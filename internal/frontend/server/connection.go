@@ -81,8 +81,6 @@ type connection struct {
 	lastExec *stepwiseExec
 	// handlesExecErrors is set once the client is known not to be phpredis's plain client.
 	handlesExecErrors bool
-	// hasMisrouted is set once checkRouting has refused a command.
-	hasMisrouted bool
 	// unpublishedCommandCount is the part of this connection's commands that Server.commandCount lacks.
 	unpublishedCommandCount uint64
 	receivedBytes           uint64
@@ -201,6 +199,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	c.beginCall(spec, arguments)
 	if err == nil {
 		err = c.authorizeCommand(spec, arguments)
+	}
+	if err == nil {
+		err = c.checkLibrary(spec)
 	}
 	switch {
 	case err != nil && isHTTPRequest(arguments[0]):

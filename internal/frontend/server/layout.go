@@ -4,7 +4,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -20,8 +19,6 @@ type Layout struct {
 	Slots slotmap.Table
 	// Unserved lists partitions whose node clients should leave.
 	Unserved []placement.PartitionID
-	// FetchSlots, if set, blocks until Reconfigure has received the slots that node knows, or that has failed.
-	FetchSlots func(node config.NodeID)
 }
 
 // IsEqual compares Cluster and Placement by identity.
@@ -36,29 +33,19 @@ type siteView struct {
 	masters []shard
 	// servingNodes are at their client addresses. It is not empty.
 	servingNodes []shard
-	// ownedSlots are those of this node's partitions. shownSlots adds those for which it is the substitute master.
-	ownedSlots, shownSlots slotmap.Table
-	formerSlots            []formerSlots
-	// gainTime is when shownSlots last gained a slot.
-	gainTime time.Time
-	// moveTimes has the time at which each slot last moved to this node.
-	moveTimes  map[uint16]time.Time
-	fetchSlots func(node config.NodeID)
+	// ownedSlots are those of this node's partitions.
+	ownedSlots slotmap.Table
+	// hasSeveralNodes also counts the nodes that do not serve.
+	hasSeveralNodes bool
 }
 
-// Reconfigure replaces the layout. Its calls must not overlap.
-func (s *Server) Reconfigure(layout Layout) {
-	view := layout.buildView(s.options.Self)
-	if previous := s.view.Load(); previous != nil {
-		view.inheritSlots(previous, time.Now())
-	}
-	s.view.Store(view)
-}
+// Reconfigure replaces the layout.
+func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.options.Self)) }
 
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{ownedSlots: ownedSlots[self], shownSlots: ownedSlots[self], fetchSlots: l.FetchSlots}
+	view := &siteView{ownedSlots: ownedSlots[self], hasSeveralNodes: len(l.Placement.GetSiteNodes(site)) > 1}
 	var unassignedSlots slotmap.Table
 	for _, id := range l.Placement.GetSiteNodes(site) {
 		node := &l.Cluster.Nodes[id]
@@ -81,9 +68,6 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 	}
 	if address := l.Cluster.Nodes[self].ShardAddress; len(view.masters) == 0 && address != "" {
 		view.masters = []shard{l.buildShard(self, address, unassignedSlots)}
-	}
-	if len(view.masters) > 0 && view.masters[0].node == self {
-		view.shownSlots = view.masters[0].slotRanges
 	}
 	return view
 }

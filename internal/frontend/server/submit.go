@@ -24,7 +24,7 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.getCompileOptions())
 	if err == nil {
-		err = c.checkRouting(spec, arguments, operation.Slot)
+		err = c.checkRouting(spec)
 	}
 	if err == nil && c.permissions.compiled != nil && operation.Kind == command.KindPartitionRead {
 		c.submitKeyListing(operation)

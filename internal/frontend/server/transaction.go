@@ -50,8 +50,6 @@ type transaction struct {
 	// commandCount is the number of +QUEUED replies.
 	commandCount   int
 	receiverCounts receiverCounts
-	// keyUses is nil unless the client is ioredis.
-	keyUses keyUses
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
@@ -207,9 +205,7 @@ func (c *connection) appendCommand(spec *registry.Spec, arguments [][]byte) erro
 	if err != nil {
 		return err
 	}
-	if c.countReceivers(spec, arguments); t.keyUses != nil {
-		addedBytes += t.keyUses.addCommand(spec, arguments)
-	}
+	c.countReceivers(spec, arguments)
 	return c.chargeTransaction(addedBytes)
 }
 
@@ -223,9 +219,6 @@ func (c *connection) runTransactionCommand(spec *registry.Spec, arguments [][]by
 		c.transaction.isOpen, c.deferred.hasMultiReply = true, true
 		if c.transaction.failure == nil {
 			c.transaction.commands = command.NewTransaction(c.getCompileOptions())
-		}
-		if c.hasLibraryName("ioredis") {
-			c.transaction.keyUses = keyUses{}
 		}
 	case spec.Name == "watch" && isOpen:
 		c.queueError(errors.New("ERR WATCH inside MULTI is not allowed"))
@@ -298,9 +291,6 @@ func (c *connection) submitTransaction() error {
 	// After a disconnect, ioredis resends a transaction unless one of its replies has arrived.
 	if c.hasLibraryName("ioredis") {
 		c.flushDeferredReplies()
-	}
-	if err := c.transaction.keyUses.checkPrefixes(); err != nil {
-		return err
 	}
 	watches, err := c.waitForWatches()
 	if err != nil {

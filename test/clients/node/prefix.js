@@ -1,4 +1,4 @@
-// Uses a client with a keyPrefix. Grants one seat to two buyers in turn, and then sets the key without the prefix by ONCE.
+// Uses a client with a keyPrefix. Grants one seat to two buyers in turn, and then sends commands whose keys would lack the prefix.
 import assert from "node:assert/strict";
 import Redis from "ioredis";
 import { encodeCommands } from "../../../examples/onetripexec/onetrip_exec.mjs";
@@ -14,6 +14,6 @@ function grantSeat(buyer) {
 
 await grantSeat("first");
 await assert.rejects(grantSeat("second"), /CHECKFAILED/);
-await assert.rejects(client.multi().call("CHECK", key, "ABSENT").set(key, "third").exec(), /keyPrefix.*onetrip_exec/);
-await client.call("ONCE", "token", "SET", key, "unprefixed");
+await assert.rejects(client.multi().call("CHECK", key, "ABSENT").set(key, "third").exec(), /EXECABORT/);
+await assert.rejects(client.call("ONCE", "token", "SET", key, "unprefixed"), /keyPrefix.*onetrip_exec/);
 await client.quit();
