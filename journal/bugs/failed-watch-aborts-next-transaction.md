@@ -32,3 +32,7 @@ An unrelated transaction in the same slot still needs one retry, because it cann
 ## Test
 
 `server.TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard`.
+
+## Since then
+
+Transactions may now cover any slots, so [the slot no longer matters](pipelined-exec-ignores-failed-watch.md), and that test is `TestReportedWatchFailureRefusesTheNextTransaction`.

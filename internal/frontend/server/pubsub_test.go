@@ -216,6 +216,16 @@ func TestSubscriptionsAreLimitedByClientMemory(t *testing.T) {
 	client.expectClosed()
 }
 
+func TestSubscribeWithoutFreeMemoryClosesWithoutReply(t *testing.T) {
+	options := newTestOptions()
+	options.MaxClientBytes = 1 << 20
+	server, _ := startPubSubServer(t, options)
+	server.connectBlockedClient(formatWideRead(600))
+	client := server.connectClient()
+	client.sendCommands("SUBSCRIBE" + strings.Repeat(" a", 3000))
+	client.expectClosed()
+}
+
 func TestGapDisconnectsOnlySubscribers(t *testing.T) {
 	server, sources := startPubSubServer(t, newTestOptions())
 	subscriber, former := server.connectClient(), server.connectClient()
@@ -228,13 +238,13 @@ func TestGapDisconnectsOnlySubscribers(t *testing.T) {
 	former.expectReplies("[message a 1]")
 }
 
-func TestSubscribeWithoutFeedIsRefused(t *testing.T) {
+func TestSubscribeWithoutFeedClosesWithoutReply(t *testing.T) {
 	options := newTestOptions()
 	options.RequestTimeout = 100 * time.Millisecond
 	server, sources := startPubSubServer(t, options)
 	sources.isDown.Store(true)
 	client := server.connectClient()
-	client.runScript("SUBSCRIBE a => NOQUORUM the node cannot follow...")
+	client.sendCommands("SUBSCRIBE a", "PING")
 	client.expectClosed()
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,8 +21,6 @@ const (
 	// pushPrefix replaces the type of an array in RESP3.
 	pushPrefix = '>'
 )
-
-var errFeedUnavailable = errors.New("NOQUORUM the node cannot follow the events of every partition; reconnect and subscribe again")
 
 // subscriber implements pubsub.Client.
 type subscriber struct {
@@ -60,8 +57,8 @@ func (s *subscriber) finishChange() {
 	c.isQuitting = c.isQuitting || c.inputState.Load() == inputStopped
 }
 
-// newSubscribeHandler returns a handler that ends the connection after an error that a retry may not get. Libraries
-// subscribe again only when they reconnect.
+// newSubscribeHandler returns a handler that ends the connection without a reply after a failure that a retry may not have.
+// Libraries subscribe again only when they reconnect, and ioredis forgets a subscription that got an error.
 func newSubscribeHandler(kind pubsub.Kind) handler {
 	return func(c *connection, arguments [][]byte) ([]byte, error) {
 		s := c.openSubscriber()
@@ -71,13 +68,17 @@ func newSubscribeHandler(kind pubsub.Kind) handler {
 				return nil, command.ErrChannelTooLarge
 			}
 		}
-		if c.isQuitting = !s.memory.canHold(heldBytes, 1); c.isQuitting {
+		if c.isQuitting = !s.memory.canHold(heldBytes, 1); c.isQuitting && heldBytes > c.server.memory.limitBytes {
 			return nil, errClientMemory
+		} else if c.isQuitting {
+			c.server.options.Logger.Warn("closing a connection whose subscriptions exceed the free client memory", "client", c.remoteAddress)
+			return nil, nil
 		}
 		defer s.finishChange()
 		for deadline := c.getDeadline(); !s.Subscribe(kind, arguments[1:]); c.arrivals.startBacklog(time.Now()) {
 			if c.isQuitting = !c.pipeline.waitUntil(deadline, s.takeRetryLocked); c.isQuitting {
-				return nil, errFeedUnavailable
+				c.server.options.Logger.Debug("closing a subscriber, since the node cannot follow the events of every partition", "client", c.remoteAddress)
+				return nil, nil
 			}
 		}
 		return nil, nil

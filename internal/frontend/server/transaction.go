@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
@@ -34,7 +33,7 @@ var (
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
 	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", rowformat.MaxKeyBytes)
 	errReadTooLate     = errors.New("OVERLOADED the deadline of the transaction passed before it was read" + resp.RefusalSuffix)
-	errEarlierWatch    = errors.New("OVERLOADED an earlier WATCH of this connection in the transaction's hash slot failed" + resp.RefusalSuffix)
+	errEarlierWatch    = errors.New("OVERLOADED an earlier WATCH of this connection failed" + resp.RefusalSuffix)
 	errWatchTimeout    = errors.New("OVERLOADED the deadline of EXEC passed while it waited for WATCH" + resp.RefusalSuffix)
 )
 
@@ -58,9 +57,9 @@ type transaction struct {
 	// watchedKeys maps a key to whether its WATCH has failed, and was removed by removeFailedWatches.
 	watchedKeys map[string]bool
 	watches     []watchRequest
-	// failedKeyCount is the number of true values in watchedKeys. failedSlots has the slots of the keys that compactFailedWatches has deleted.
-	failedKeyCount int
-	failedSlots    slotmap.Set
+	// failedKeyCount is the number of true values in watchedKeys. hasCompactedKeys is set once compactFailedWatches has deleted any.
+	failedKeyCount   int
+	hasCompactedKeys bool
 }
 
 func (t *transaction) isLarge() bool { return t.heldBytes >= minLargeTransactionBytes }
@@ -99,39 +98,24 @@ func (t *transaction) removeFailedWatches() {
 	})
 }
 
-// compactFailedWatches keeps only the slots of the failed keys once those would make the transaction large. A later WATCH cannot replace them.
+// compactFailedWatches deletes the failed keys once those would make the transaction large. A later WATCH cannot replace them.
 func (t *transaction) compactFailedWatches() {
 	if t.failedKeyCount == 0 || !t.isLarge() {
 		return
 	}
 	for key, hasFailed := range t.watchedKeys {
 		if hasFailed {
-			t.failedSlots.AddSlot(slotmap.GetSlot([]byte(key)))
 			t.heldBytes -= getWatchedBytes(len(key))
 			delete(t.watchedKeys, key)
 		}
 	}
-	t.failedKeyCount = 0
+	t.failedKeyCount, t.hasCompactedKeys = 0, true
 }
 
 func getWatchedBytes(keyLength int) int { return 2 * (keyLength + itemOverheadBytes) }
 
-// hasFailedWatch reports whether a removed watch could have guarded a transaction on one of the slots of operation.
-func (t *transaction) hasFailedWatch(operation *command.Operation) bool {
-	if !operation.IsMultiSlot || t.failedKeyCount == 0 && len(t.failedSlots) == 0 {
-		return t.hasFailedWatchInSlot(operation.Slot)
-	}
-	return slices.ContainsFunc(command.ListSlots(operation.Payload), t.hasFailedWatchInSlot)
-}
-
-func (t *transaction) hasFailedWatchInSlot(slot uint16) bool {
-	for key, hasFailed := range t.watchedKeys {
-		if hasFailed && slotmap.GetSlot([]byte(key)) == slot {
-			return true
-		}
-	}
-	return t.failedSlots.HasSlot(slot)
-}
+// hasFailedWatch reports whether a removed watch has not been replaced. It could have guarded a transaction on any slots.
+func (t *transaction) hasFailedWatch() bool { return t.failedKeyCount > 0 || t.hasCompactedKeys }
 
 // isImmediateInTransaction reports whether a command runs at once, not at EXEC.
 func isImmediateInTransaction(spec *registry.Spec) bool {
@@ -310,7 +294,7 @@ func (c *connection) submitTransaction() error {
 			return newExecAbortError(err.Error())
 		}
 	}
-	if err == nil && c.transaction.hasFailedWatch(&operation) {
+	if err == nil && c.transaction.hasFailedWatch() {
 		return errEarlierWatch
 	}
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {

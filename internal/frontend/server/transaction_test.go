@@ -136,7 +136,7 @@ func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
 	)
 }
 
-func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.T) {
+func TestReportedWatchFailureRefusesTheNextTransaction(t *testing.T) {
 	testutil.SkipIfShort(t)
 	memory, failures := newMemoryBackend(), make(chan []byte, 1)
 	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
@@ -153,9 +153,9 @@ func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.
 		client.runScript("WATCH " + keys + " => NOQUORUM ...")
 	}
 	failWatch("a")
-	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
+	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 	failWatch("a")
-	client.runScript("WATCH b => OK", "MULTI => OK", "INCR b => QUEUED", "EXEC => [2]")
+	client.runScript("WATCH b => OK", "MULTI => OK", "INCR b => QUEUED", "EXEC => OVERLOADED ...WATCH...")
 	failWatch("a")
 	client.runScript("MULTI => OK", "INCR {a}1 => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR {a}1 => QUEUED", "EXEC => [1]")
 	failWatch("a {a}1")
@@ -167,17 +167,17 @@ func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.
 	server.connectClient().runScript("INCR a => 2")
 	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil")
 
-	for _, last := range [][]string{{"INCR b => QUEUED", "EXEC => [3]"}, {"INCR a => QUEUED", "EXEC => OVERLOADED ...WATCH..."}} {
+	for _, key := range []string{"b", "a"} {
 		failWatch("a")
 		for index := range 2 * command.MaxWriteKeys {
 			failWatch(fmt.Sprint("{c}", index))
 		}
-		client.runScript(append([]string{"MULTI => OK"}, last...)...)
+		client.runScript("MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => [...]")
 	}
 }
 
 // A new connection keeps fewer than readCount reads in flight, so the server itself refuses the WATCH.
-func TestWatchRefusedBehindFullPipelineDoesNotAbortTransactionInAnotherSlot(t *testing.T) {
+func TestWatchRefusedBehindFullPipelineRefusesOnlyTheNextTransaction(t *testing.T) {
 	const readCount = 300
 	memory, reads := newMemoryBackend(), newManualBackend()
 	server := startServerWithMaxWait(t, backendFunc(func(operation command.Operation, done func([]byte)) {
@@ -200,5 +200,5 @@ func TestWatchRefusedBehindFullPipelineDoesNotAbortTransactionInAnotherSlot(t *t
 		(<-reads)(router.ReplyOverloaded.Data)
 	}
 	client.expectReplies(slices.Repeat([]string{"OVERLOADED ..."}, readCount+1)...)
-	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
+	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 }
