@@ -26,7 +26,7 @@ func TestShardAddressRefusesOwnCommandsInEveryTopology(t *testing.T) {
 			sharded.Reconfigure(layout)
 			for _, key := range []string{"a", "b"} {
 				for _, client := range []*testClient{earlier, sharded.connectClient()} {
-					client.runScript("ONCE id INCR "+key+refusal, "RESOLVE "+key+" id 1"+refusal, "STALEGET "+key+refusal, "ONEXPIRE "+key+" n 1"+refusal)
+					client.runScript("ONCE id INCR "+key+refusal, "RESOLVE "+key+" id 1"+refusal, "STALEGET "+key+refusal, "ONEXPIRE "+key+" {"+key+"}n 1"+refusal)
 				}
 			}
 			earlier.runScript("INCR b => 1", formatExecCall("TOKEN b id", "INCR b")+" => [OK 2]", formatExecCall("STALEGET b")+" => [[2]]",
