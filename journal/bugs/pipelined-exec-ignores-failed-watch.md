@@ -7,6 +7,7 @@ A lead from reading the code, script `pipelined_exec_ignores_failed_watch`. **Fo
 **Cause.** Once its error had been sent, a failed `WATCH` [refused only a transaction in its own slot](failed-watch-aborts-next-transaction.md). That relied on `-CROSSSLOT`, which transactions no longer get.
 
 **Fix.** It refuses the connection's next transaction with `-OVERLOADED`, whatever its slots, unless the key is watched again.
+redis-py is exempt: it always waits for the reply to `WATCH`, so a failed one leaves no state, as in Redis.
 
 **Cost.** An unrelated transaction on a pooled connection needs one retry after a failed `WATCH`.
 

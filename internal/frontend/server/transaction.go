@@ -294,7 +294,8 @@ func (c *connection) submitTransaction() error {
 			return newExecAbortError(err.Error())
 		}
 	}
-	if err == nil && c.transaction.hasFailedWatch() {
+	// redis-py never pipelines WATCH, so its caller has had the error.
+	if err == nil && c.transaction.hasFailedWatch() && !c.hasLibraryName("redis-py") {
 		return errEarlierWatch
 	}
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {

@@ -174,6 +174,10 @@ func TestReportedWatchFailureRefusesTheNextTransaction(t *testing.T) {
 		}
 		client.runScript("MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => [...]")
 	}
+
+	client.runScript("CLIENT SETINFO LIB-NAME redis-py => OK")
+	failWatch("a")
+	client.runScript("MULTI => OK", "INCR d => QUEUED", "EXEC => [1]")
 }
 
 // A new connection keeps fewer than readCount reads in flight, so the server itself refuses the WATCH.
