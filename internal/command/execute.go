@@ -197,7 +197,7 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 
 func (x *executor) copyReply() []byte {
 	if errors.Is(x.failure, errRefundBacklog) {
-		return []byte(ReplyRefundBacklog)
+		return replyRefundBacklog
 	}
 	if x.failure != nil {
 		return registry.EncodeError(fmt.Errorf("ERR %w", x.failure))
@@ -297,6 +297,7 @@ func (x *executor) runInstructions() bool {
 		x.reply.WriteArrayHeader(len(x.program.instructions))
 	}
 	x.copiedBytes, x.scripts = 0, scriptTotals{}
+	x.reply.LimitsValuelessCount = x.isReading || x.GetClusterVersion() >= 2
 	hasCheck, failedIndex := false, -1
 	for index := range x.program.instructions {
 		instruction := &x.program.instructions[index]
@@ -314,6 +315,8 @@ func (x *executor) runInstructions() bool {
 		err = x.scripts.abortError
 	case x.copiedBytes > maxCopiedBytes:
 		err = errCopiedSize
+	case x.reply.ExceedsValuelessCount():
+		err = errValuelessCount
 	case x.reply.IsOversized():
 		err = errReplySize
 	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.Buffer) > maxRecordedReplyBytes:

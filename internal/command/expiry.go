@@ -27,6 +27,11 @@ const (
 // ReplyRefundBacklog answers a proposal that had no effect, because it would exceed maxDueRefunds.
 const ReplyRefundBacklog = "-OVERLOADED the expired keys of this command have too many refunds; retry after the sweep\r\n"
 
+var replyRefundBacklog = slices.Clip([]byte(ReplyRefundBacklog))
+
+// IsRefundBacklog reports whether Execute has returned reply as that refusal. It compares the address, since a script can return the text.
+func IsRefundBacklog(reply []byte) bool { return len(reply) > 0 && &reply[0] == &replyRefundBacklog[0] }
+
 var errRefundBacklog = errors.New("the refunds exceed maxDueRefunds")
 
 // expireEntry removes a record that is past its deadline, and applies its refunds.

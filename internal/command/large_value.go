@@ -130,7 +130,7 @@ func (e *entry) WriteValue() {
 	case !e.HasValue || e.Type != rowformat.TypeString:
 		x.reply.WriteConstant(resp.Null)
 	case x.reply.IsDiscarding || x.reply.IsOversized():
-		x.reply.BulkBytes += e.GetLength()
+		x.reply.CountBulk(e.GetLength())
 	default:
 		x.reply.WriteBulk(x.loadValue(e))
 	}

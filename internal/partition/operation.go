@@ -204,7 +204,7 @@ func (p *Partition) allocateOperation() *startedOperation {
 func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
 	p.admission.localCost -= started.localCost
 	p.admission.releaseCharge(started.charge)
-	if string(result.Reply) == command.ReplyRefundBacklog {
+	if command.IsRefundBacklog(result.Reply) {
 		result.Outcome = replica.OutcomeOverloaded
 	}
 	if result.Outcome != replica.OutcomeExecuted {

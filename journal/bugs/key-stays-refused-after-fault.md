@@ -12,3 +12,13 @@ Row O2, scripts `blocking_worker_is_refused_indefinitely` and `acknowledged_cart
 this one was behind the write or was refused, and each later one follows it.
 
 **Test.** `server.TestUnknownWriteBeforeBlockingCommandReleasesItsKey`.
+
+## An acknowledged transaction
+
+**Symptom.** A node crashed while it had a piece of an `MSET`. The other piece answered `OK`, and for 3 s the connection was refused the lost piece's key.
+
+**Cause.** A lost piece blocked its keys until its deadline, although the transaction's outcome was known.
+
+**Fix.** The first result or refusal of a transaction ends the blocks of its lost pieces, and a piece that is lost later blocks nothing.
+
+**Test.** `router.TestAnsweredTransactionBlocksNoKey`.

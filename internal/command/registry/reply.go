@@ -11,6 +11,9 @@ import (
 // MaxReplyBytes bounds the values in the reply to a command or a transaction.
 const MaxReplyBytes = 4 << 20
 
+// MaxValuelessCount bounds the integers and empty bulk strings of a reply, which MaxReplyBytes does not.
+const MaxValuelessCount = 1 << 20
+
 // LineEnd ends each line of a reply.
 const LineEnd = "\r\n"
 
@@ -21,6 +24,9 @@ type Reply struct {
 	IsDiscarding bool
 	// BulkBytes counts the content of bulk strings. Past MaxReplyBytes they are not copied.
 	BulkBytes int
+	// valuelessCount counts toward MaxValuelessCount, which applies if LimitsValuelessCount is set.
+	valuelessCount       int
+	LimitsValuelessCount bool
 	// FirstError is the first error reply, with its RESP framing.
 	FirstError []byte
 	// HasRefusal is set by an error for a limit or a bad argument.
@@ -34,8 +40,20 @@ func (w *Reply) ClearBuffer() {
 	*w = Reply{Buffer: w.Buffer[:0], IsDiscarding: w.IsDiscarding}
 }
 
-// IsOversized reports whether the reply exceeds MaxReplyBytes, so that an error will replace it.
-func (w *Reply) IsOversized() bool { return w.BulkBytes > MaxReplyBytes }
+// IsOversized reports whether the reply exceeds a limit, so that an error will replace it.
+func (w *Reply) IsOversized() bool { return w.BulkBytes > MaxReplyBytes || w.ExceedsValuelessCount() }
+
+// ExceedsValuelessCount reports whether the reply exceeds MaxValuelessCount.
+func (w *Reply) ExceedsValuelessCount() bool {
+	return w.LimitsValuelessCount && w.valuelessCount > MaxValuelessCount
+}
+
+// CountBulk counts a bulk string of length bytes without writing it.
+func (w *Reply) CountBulk(length int) {
+	if w.BulkBytes += length; length == 0 {
+		w.valuelessCount++
+	}
+}
 
 // WriteConstant writes a complete reply that is not an error.
 func (w *Reply) WriteConstant(reply string) {
@@ -69,7 +87,11 @@ func (w *Reply) writeNumberLine(prefix byte, number int64) {
 }
 
 // WriteInteger writes an integer.
-func (w *Reply) WriteInteger(value int64) { w.writeNumberLine(':', value) }
+func (w *Reply) WriteInteger(value int64) {
+	if w.valuelessCount++; !w.ExceedsValuelessCount() {
+		w.writeNumberLine(':', value)
+	}
+}
 
 // WriteBoolean writes the integer 1 or 0.
 func (w *Reply) WriteBoolean(value bool) {
@@ -81,7 +103,7 @@ func (w *Reply) WriteArrayHeader(length int) { w.writeNumberLine('*', int64(leng
 
 // WriteBulk writes a bulk string.
 func (w *Reply) WriteBulk(value []byte) {
-	if w.BulkBytes += len(value); !w.IsDiscarding && !w.IsOversized() {
+	if w.CountBulk(len(value)); !w.IsDiscarding && !w.IsOversized() {
 		w.writeNumberLine('$', int64(len(value)))
 		w.Buffer = append(append(w.Buffer, value...), LineEnd...)
 	}

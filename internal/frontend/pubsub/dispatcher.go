@@ -10,6 +10,8 @@ type dispatcher struct {
 	session *session
 	// missedTopics match a dropped notification of the current event that their history selects.
 	missedTopics []*topic
+	// costlyTopics took too long to match the current event.
+	costlyTopics []*topic
 	// Reusable buffers.
 	channel, push []byte
 }
@@ -23,11 +25,12 @@ func (d *dispatcher) dispatchEvent(event *feed.Event) error {
 		}
 		return err
 	}
-	if d.deliverEvent(event); len(d.missedTopics) > 0 {
+	if d.deliverEvent(event); len(d.missedTopics)+len(d.costlyTopics) > 0 {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		h.disconnectTopicsLocked(d.missedTopics)
-		d.missedTopics = nil
+		h.disconnectTopicsLocked(d.missedTopics, errSettingChanged)
+		h.disconnectTopicsLocked(d.costlyTopics, errCostlyPattern)
+		d.missedTopics, d.costlyTopics = nil, nil
 	}
 	return nil
 }
@@ -56,7 +59,7 @@ func (d *dispatcher) sendNotificationLocked(notificationBit notificationSet, cha
 		d.sendMessageLocked(KindChannel, d.channel, message)
 		return
 	}
-	for _, t := range h.index.iterateMatches(KindChannel, d.channel) {
+	for _, t := range h.index.iterateMatches(KindChannel, d.channel, &d.costlyTopics) {
 		if t.history.selected&notificationBit != 0 {
 			d.missedTopics = append(d.missedTopics, t)
 		} else {
@@ -67,7 +70,7 @@ func (d *dispatcher) sendNotificationLocked(notificationBit notificationSet, cha
 
 func (d *dispatcher) sendMessageLocked(channelKind Kind, channel, message []byte) {
 	h := d.session.hub
-	for kind, t := range h.index.iterateMatches(channelKind, channel) {
+	for kind, t := range h.index.iterateMatches(channelKind, channel, &d.costlyTopics) {
 		if name := []byte(commandPrefixes[kind] + "message"); kind == KindPattern {
 			d.push = resp.AppendRequest(d.push[:0], name, t.name, channel, message)
 		} else {

@@ -20,6 +20,7 @@ import (
 var (
 	errHubClosed      = errors.New("the node is stopping")
 	errSettingChanged = errors.New("notify-keyspace-events has changed")
+	errCostlyPattern  = errors.New("a pattern takes too long to match a channel")
 )
 
 // Sources is the cluster as a Hub uses it.
@@ -161,7 +162,7 @@ func (h *Hub) releaseUnusedInterests(s *session) {
 func (h *Hub) CountReceivers(kind Kind, channel []byte) (count int) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	for _, t := range h.index.iterateMatches(kind, channel) {
+	for _, t := range h.index.iterateMatches(kind, channel, nil) {
 		count += len(t.subscriptions)
 	}
 	return count

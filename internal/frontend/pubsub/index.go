@@ -71,14 +71,18 @@ func (x *topicIndex) removeSubscription(kind Kind, name string, removed *subscri
 }
 
 // iterateMatches yields the topics that receive a message on channel, whose kind is KindChannel or KindShardChannel.
-func (x *topicIndex) iterateMatches(kind Kind, channel []byte) iter.Seq2[Kind, *topic] {
+// It appends the patterns that take too long to match to costlyTopics, unless that is nil.
+func (x *topicIndex) iterateMatches(kind Kind, channel []byte, costlyTopics *[]*topic) iter.Seq2[Kind, *topic] {
 	return func(yield func(Kind, *topic) bool) {
 		if t := x.topics[kind][string(channel)]; t != nil && !yield(kind, t) || kind == KindShardChannel {
 			return
 		}
+		excessSteps := maxExcessSteps
 		for t := range x.patterns.iterateCandidates(channel) {
-			if t.matchChannel(channel) && !yield(KindPattern, t) {
+			if isMatch, isKnown := t.matchChannel(channel, &excessSteps); isMatch && !yield(KindPattern, t) {
 				return
+			} else if !isKnown && costlyTopics != nil {
+				*costlyTopics = append(*costlyTopics, t)
 			}
 		}
 	}

@@ -23,7 +23,7 @@ func FuzzPatternIndex(f *testing.F) {
 		}
 		for position, pattern := range patterns {
 			var actual []string
-			for _, matched := range index.iterateMatches(KindChannel, []byte(channel)) {
+			for _, matched := range index.iterateMatches(KindChannel, []byte(channel), nil) {
 				actual = append(actual, string(matched.name))
 			}
 			expected := slices.DeleteFunc(slices.Clone(patterns[position:]), func(p string) bool { return !registry.MatchPattern([]byte(p), []byte(channel)) })

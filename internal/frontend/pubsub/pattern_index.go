@@ -15,6 +15,10 @@ const (
 	maxPatternsPerPrefix = 4
 	// maxInfixBytes bounds the distinct lengths of infixes, each of which costs a lookup for each byte of a channel.
 	maxInfixBytes = 8
+	// Matching a pattern may take stepsPerByte for each byte of it and of the channel. All patterns together may take
+	// maxExcessSteps more for one message, which is about 1 ms.
+	stepsPerByte   = 4
+	maxExcessSteps = 1 << 18
 )
 
 // patternIndex stores each pattern under a literal that every matching channel contains: its prefix, or else its rarest infix.
@@ -40,9 +44,13 @@ func cutBeforeAny(pattern []byte, characters string) string {
 
 func getLiteralPrefix(pattern []byte) string { return cutBeforeAny(pattern, `*?[\`) }
 
-func (t *topic) matchChannel(channel []byte) bool {
+// matchChannel subtracts from excessSteps what it takes beyond stepsPerByte. If that does not suffice, isKnown is false.
+func (t *topic) matchChannel(channel []byte, excessSteps *int) (isMatch, isKnown bool) {
 	rest, hasPrefix := bytes.CutPrefix(channel, t.name[:t.prefixLength])
-	return hasPrefix && registry.MatchPattern(t.name[t.prefixLength:], rest)
+	remainingSteps := *excessSteps + stepsPerByte*(len(t.name)+len(channel))
+	isMatch = hasPrefix && registry.MatchPatternWithin(t.name[t.prefixLength:], rest, &remainingSteps)
+	*excessSteps = max(min(*excessSteps, remainingSteps), 0)
+	return isMatch, isMatch || remainingSteps >= 0
 }
 
 func (x patternIndex) addPattern(t *topic) {

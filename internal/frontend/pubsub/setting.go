@@ -56,11 +56,11 @@ func (h *Hub) ApplySetting(setting feed.Setting) {
 			}
 		}
 	}
-	h.disconnectTopicsLocked(missedTopics)
+	h.disconnectTopicsLocked(missedTopics, errSettingChanged)
 }
 
-func (h *Hub) disconnectTopicsLocked(topics []*topic) {
-	defer h.logGapsLocked(h.gapCount, errSettingChanged)
+func (h *Hub) disconnectTopicsLocked(topics []*topic, cause error) {
+	defer h.logGapsLocked(h.gapCount, cause)
 	for _, t := range topics {
 		h.disconnectSubscribersLocked(t)
 		h.startHistoryLocked(t) // A client can subscribe again before its former connection has released t.

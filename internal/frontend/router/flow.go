@@ -195,7 +195,7 @@ func (c *core) dispatchRequest(r *request) {
 
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
-	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
+	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown && !r.transaction.hasOutcome() {
 		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
 	if c.finishRequest(r); !r.isMoved {
@@ -228,6 +228,9 @@ func (c *core) sendReply(to requester, reply Reply) {
 	}
 	if reply.Cost > 0 && to.connection != nil && to.connection.Credits != nil {
 		to.connection.Credits.RecordCost(reply.Cost)
+	}
+	if reply.Outcome == replica.OutcomeUnknown {
+		reply.Data = ReplyUnknown.Data // for IsUnknownReply
 	}
 	c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
 }

@@ -16,11 +16,17 @@ type lostWrite struct {
 	task
 	session Session
 	keys    []order.KeyHash // from listRecordedKeys
+	// transaction is nil unless the write is a piece.
+	transaction *transaction
 }
 
 // deferUnknownReply ends an outstanding write whose link has failed. The caller must advance the flow afterwards.
 func (c *core) deferUnknownReply(r *request) {
-	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation)})
+	if r.transaction.hasOutcome() {
+		c.answerRequest(r, ReplyUnknown)
+		return
+	}
+	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation), transaction: r.transaction})
 	c.requestBytes += getChargedBytes(&r.operation)
 	c.recordUnknownWrite(r.flow.key.session, &r.task, math.MaxUint64)
 	c.finishRequest(r)
@@ -29,7 +35,7 @@ func (c *core) deferUnknownReply(r *request) {
 // answerLostWrites sends the replies that are due. The keys of the other lost writes stay blocked for every task.
 func (c *core) answerLostWrites() {
 	c.lostWrites = slices.DeleteFunc(c.lostWrites, func(lost lostWrite) bool {
-		if c.now < lost.deadline {
+		if c.now < lost.deadline && !lost.transaction.hasOutcome() {
 			return false
 		}
 		c.requestBytes -= getChargedBytes(&lost.operation)

@@ -26,6 +26,9 @@ var (
 	ReplyRestoring  = newRefusal(replica.OutcomeRestoring, "NOQUORUM a restore of the cluster is unfinished")
 )
 
+// IsUnknownReply reports whether a Router has answered with ReplyUnknown. It compares the address, since a script can return that text.
+func IsUnknownReply(data []byte) bool { return len(data) > 0 && &data[0] == &ReplyUnknown.Data[0] }
+
 func newRefusal(outcome replica.Outcome, message string) Reply {
 	return Reply{Outcome: outcome, Data: slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))}
 }

@@ -88,9 +88,14 @@ func (c *core) receivePieceReply(t *transaction, reply Reply) {
 	}
 	if t.isAnswered = true; reply.Outcome == replica.OutcomeUnknown {
 		c.recordUnknownWrite(t.session, &t.task, c.taskCount)
+	} else if len(c.lostWrites) > 0 && t.pendingCount > 0 {
+		c.deferredSteps = append(c.deferredSteps, c.answerLostWrites)
 	}
 	c.sendReply(t.requester, reply)
 }
+
+// hasOutcome reports whether another piece has shown the outcome of t's unanswered ones, which then block no key. t may be nil.
+func (t *transaction) hasOutcome() bool { return t != nil && t.isAnswered }
 
 func (c *core) removePiece(r *request) {
 	r.transaction.pieces[slices.Index(r.transaction.pieces, r)] = nil

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,7 +102,7 @@ func (r *request) countUnknownWrites() (count int) {
 		replies = r.fanOut.replies
 	}
 	for _, reply := range replies {
-		if bytes.Equal(reply, router.ReplyUnknown.Data) {
+		if router.IsUnknownReply(reply) {
 			count++
 		}
 	}
