@@ -297,7 +297,7 @@ func (x *executor) runInstructions() bool {
 		x.reply.WriteArrayHeader(len(x.program.instructions))
 	}
 	x.copiedBytes, x.scripts = 0, scriptTotals{}
-	x.reply.LimitsValuelessCount = x.isReading || x.GetClusterVersion() >= 2
+	x.reply.LimitsEmptyCount = x.isReading || x.GetClusterVersion() >= 2
 	hasCheck, failedIndex := false, -1
 	for index := range x.program.instructions {
 		instruction := &x.program.instructions[index]
@@ -315,8 +315,8 @@ func (x *executor) runInstructions() bool {
 		err = x.scripts.abortError
 	case x.copiedBytes > maxCopiedBytes:
 		err = errCopiedSize
-	case x.reply.ExceedsValuelessCount():
-		err = errValuelessCount
+	case x.reply.ExceedsEmptyCount():
+		err = errEmptyCount
 	case x.reply.IsOversized():
 		err = errReplySize
 	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.Buffer) > maxRecordedReplyBytes:

@@ -75,7 +75,8 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 	if reply, _ := database.executeAttempt(deletion); reply != command.ReplyRefundBacklog || len(deletion.Keys) > 1+2*command.MaxReadKeys {
 		t.Fatalf("DEL declares %d keys and replies %q; expected a bounded number and a refusal", len(deletion.Keys), reply)
 	}
-	if reply, _, _ := command.Execute(database.state, order.Position{Timestamp: database.now}, deletion.Keys, deletion.Payload, true); !command.IsRefundBacklog(reply) {
+	payload, _ := command.AddTimeBounds(database.getInterval(), deletion.Payload)
+	if reply, _, _ := command.Execute(database.state, order.Position{Timestamp: database.now}, deletion.Keys, payload, true); !command.IsRefundBacklog(reply) {
 		t.Fatalf("IsRefundBacklog is false for the reply %q", reply)
 	}
 	requireEqualStates(t, database.state, before)

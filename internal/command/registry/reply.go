@@ -11,8 +11,8 @@ import (
 // MaxReplyBytes bounds the values in the reply to a command or a transaction.
 const MaxReplyBytes = 4 << 20
 
-// MaxValuelessCount bounds the integers and empty bulk strings of a reply, which MaxReplyBytes does not.
-const MaxValuelessCount = 1 << 20
+// MaxEmptyCount bounds the empty bulk strings of a reply, which MaxReplyBytes does not.
+const MaxEmptyCount = 1 << 20
 
 // LineEnd ends each line of a reply.
 const LineEnd = "\r\n"
@@ -24,9 +24,9 @@ type Reply struct {
 	IsDiscarding bool
 	// BulkBytes counts the content of bulk strings. Past MaxReplyBytes they are not copied.
 	BulkBytes int
-	// valuelessCount counts toward MaxValuelessCount, which applies if LimitsValuelessCount is set.
-	valuelessCount       int
-	LimitsValuelessCount bool
+	// emptyCount counts toward MaxEmptyCount, which applies if LimitsEmptyCount is set.
+	emptyCount       int
+	LimitsEmptyCount bool
 	// FirstError is the first error reply, with its RESP framing.
 	FirstError []byte
 	// HasRefusal is set by an error for a limit or a bad argument.
@@ -41,17 +41,17 @@ func (w *Reply) ClearBuffer() {
 }
 
 // IsOversized reports whether the reply exceeds a limit, so that an error will replace it.
-func (w *Reply) IsOversized() bool { return w.BulkBytes > MaxReplyBytes || w.ExceedsValuelessCount() }
+func (w *Reply) IsOversized() bool { return w.BulkBytes > MaxReplyBytes || w.ExceedsEmptyCount() }
 
-// ExceedsValuelessCount reports whether the reply exceeds MaxValuelessCount.
-func (w *Reply) ExceedsValuelessCount() bool {
-	return w.LimitsValuelessCount && w.valuelessCount > MaxValuelessCount
+// ExceedsEmptyCount reports whether the reply exceeds MaxEmptyCount.
+func (w *Reply) ExceedsEmptyCount() bool {
+	return w.LimitsEmptyCount && w.emptyCount > MaxEmptyCount
 }
 
 // CountBulk counts a bulk string of length bytes without writing it.
 func (w *Reply) CountBulk(length int) {
 	if w.BulkBytes += length; length == 0 {
-		w.valuelessCount++
+		w.emptyCount++
 	}
 }
 
@@ -87,11 +87,7 @@ func (w *Reply) writeNumberLine(prefix byte, number int64) {
 }
 
 // WriteInteger writes an integer.
-func (w *Reply) WriteInteger(value int64) {
-	if w.valuelessCount++; !w.ExceedsValuelessCount() {
-		w.writeNumberLine(':', value)
-	}
-}
+func (w *Reply) WriteInteger(value int64) { w.writeNumberLine(':', value) }
 
 // WriteBoolean writes the integer 1 or 0.
 func (w *Reply) WriteBoolean(value bool) {
