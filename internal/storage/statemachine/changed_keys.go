@@ -21,7 +21,24 @@ func (m *Machine) TakeTrackedSnapshot(slots slotmap.Table, previous *Snapshot, d
 		}
 	}
 	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedTokens: map[string][]byte{}}
+	m.trackedChanges.Store(changes)
 	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: changes}, deliver)
+}
+
+// omitTrackedSlots returns slots without those that the latest tracked snapshot still tracks. Any goroutine may call it.
+func (m *Machine) omitTrackedSlots(slots slotmap.Table) slotmap.Table {
+	q := m.trackedChanges.Load()
+	if q == nil {
+		return slots
+	}
+	q.mutex.Lock()
+	isTracking := q.err == nil
+	q.mutex.Unlock()
+	if !isTracking {
+		m.trackedChanges.CompareAndSwap(q, nil)
+		return slots
+	}
+	return slots.SelectSlots(func(slot slotmap.Run) bool { return q.trackedSlots.FindRun(slot.First).Version == 0 })
 }
 
 // ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in the snapshot's

@@ -81,6 +81,7 @@ type Machine struct {
 	unappliedBytes   int       // of batch and submitted
 	snapshotRequests []snapshotRequest
 	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
+	trackedChanges   atomic.Pointer[changeQueue]       // of the latest TakeTrackedSnapshot, or nil
 
 	spillDirectory string
 	transferCount  int // names the files of each transfer
