@@ -125,6 +125,9 @@ func (s *Service) replaceView(previous *view.View, next *membership.Membership) 
 	}
 	if previous.MemberList != nil {
 		previous = previous.UpdateStaleAddresses(next)
+	} else if previous.Membership.Version == 0 {
+		previous = new(*previous)
+		previous.Cluster = next.UpdateAddressesOfEmptyNode(previous.Cluster, s.Self)
 	}
 	if s.Replicas.IsOpeningReplicas() {
 		cluster, layout := next.Resolve(previous.Cluster, previous.Membership)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -201,8 +202,13 @@ func (s *Service) bootstrapMembership(ctx context.Context) error {
 			return fmt.Errorf("node %s: %w", v.Cluster.Nodes[bootstrapMember].Name, err)
 		}
 	}
-	if s.Views.GetMembership().Version > 1 {
+	v := s.Views.Load()
+	if v.Membership.Version > 1 {
 		return admin.ErrInitialized
+	}
+	if moved := v.Membership.ListMovedNodes(v.Cluster); len(moved) > 0 && len(s.listNodesWithData(ctx)) == 0 {
+		return fmt.Errorf("%w: an earlier init has stored other addresses for %s; for a new cluster, stop and empty all nodes, start them and repeat init",
+			admin.ErrInvalid, strings.Join(moved, ", "))
 	}
 	return nil
 }

@@ -236,14 +236,37 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 // m replace those of file, which may be older, unless file moves self. All nodes may then have moved, and none could
 // be told so through its stored address.
 func (m *Membership) ResolveAtStart(file *config.Cluster, self config.NodeID) (*config.Cluster, *placement.Map) {
+	return m.Resolve(m.selectAddresses(file, self), m)
+}
+
+// UpdateAddressesOfEmptyNode gives the member self, which started with file and without a membership, the addresses that it
+// would have had with m. No change precedes the first membership, so file is not older than that.
+func (m *Membership) UpdateAddressesOfEmptyNode(file *config.Cluster, self config.NodeID) *config.Cluster {
+	if m.Version <= 1 || m.FindNode(file.Nodes[self].Name) == nil {
+		return file
+	}
+	return m.selectAddresses(file, self)
+}
+
+// ListMovedNodes returns the names of the members that have other addresses in known.
+func (m *Membership) ListMovedNodes(known *config.Cluster) (names []string) {
+	for id, stored := range UpdateNodes(known, m.Nodes).Nodes[:len(known.Nodes)] {
+		if stored != known.Nodes[id] {
+			names = append(names, stored.Name)
+		}
+	}
+	return names
+}
+
+func (m *Membership) selectAddresses(file *config.Cluster, self config.NodeID) *config.Cluster {
 	own := file.Nodes[self]
 	if stored := m.FindNode(own.Name); stored != nil {
 		stored.Addresses.copyToNode(&own)
 	}
 	if own == file.Nodes[self] {
-		file = UpdateNodes(file, m.Nodes)
+		return UpdateNodes(file, m.Nodes)
 	}
-	return m.Resolve(file, m)
+	return file
 }
 
 // UpdateNodes returns a copy of known that has each of nodes with its addresses. Every node of known keeps its index.

@@ -34,6 +34,9 @@ func LoadCredentials(cluster *config.Cluster, nodeName string) (access Credentia
 	if cluster.CertificateDirectory != "" {
 		if access.Identity, err = security.LoadIdentity(cluster.CertificateDirectory, cluster.Name, nodeName); err == nil {
 			access.ServerTLS = access.Identity.NewServerConfig()
+			if self, err := cluster.FindNode(nodeName); err == nil {
+				_ = access.Identity.RequireHosts(cluster.Nodes[self]) // Clients that use other names can run without these hosts.
+			}
 		}
 	}
 	return access, err

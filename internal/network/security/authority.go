@@ -120,14 +120,31 @@ func VerifyCertificate(cluster *config.Cluster, node config.Node) (*x509.Certifi
 	if err != nil {
 		return nil, err
 	}
-	leaf := identity.current.Load().certificate.Leaf
-	for _, address := range []string{node.ClientAddress, node.AdminAddress, cmp.Or(node.ShardAddress, node.ClientAddress)} {
+	if err := identity.RequireHosts(node); err != nil {
+		return nil, err
+	}
+	return identity.current.Load().certificate.Leaf, nil
+}
+
+// RequireHosts returns an error if the certificate lacks a host at which clients reach node. Otherwise Reload refuses such
+// a certificate from now on. It must not be called concurrently with Reload.
+func (i *Identity) RequireHosts(node config.Node) error {
+	addresses := []string{node.ClientAddress, node.AdminAddress, cmp.Or(node.ShardAddress, node.ClientAddress)}
+	err := i.verifyHosts(i.current.Load(), addresses)
+	if err == nil {
+		i.requiredAddresses = addresses
+	}
+	return err
+}
+
+func (i *Identity) verifyHosts(material *keyMaterial, addresses []string) error {
+	for _, address := range addresses {
 		host, _, _ := net.SplitHostPort(address) // Cluster.Validate has checked the address.
-		if err := leaf.VerifyHostname(host); err != nil {
-			return nil, fmt.Errorf("%s: %w", GetNodePath(cluster.CertificateDirectory, node.Name), err)
+		if err := material.certificate.Leaf.VerifyHostname(host); err != nil {
+			return fmt.Errorf("%s: %w", GetNodePath(i.directory, i.nodeName), err)
 		}
 	}
-	return leaf, nil
+	return nil
 }
 
 func isCertificateCurrent(cluster *config.Cluster, node config.Node, hosts []string) bool {

@@ -21,6 +21,7 @@ var ErrUntrusted = errors.New("untrusted certificate")
 type Identity struct {
 	directory, clusterName, nodeName string
 	current                          atomic.Pointer[keyMaterial]
+	requiredAddresses                []string
 }
 
 type keyMaterial struct {
@@ -61,6 +62,9 @@ func (i *Identity) Reload() error {
 	chain, err := i.verifyChain(authorities, presented)
 	if err = errors.Join(err, VerifyNodeName(presented, i.nodeName)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := i.verifyHosts(loaded, i.requiredAddresses); err != nil {
+		return err
 	}
 	loaded.expiryTime = slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter
 	i.current.Store(loaded)
