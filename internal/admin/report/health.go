@@ -66,7 +66,10 @@ func describeRestore(configuration *replica.Configuration) string {
 // DescribeNode returns the reports of this node's replicas.
 func (r *Reporter) DescribeNode() health.NodeReport {
 	v := r.node.GetView()
-	report := health.NodeReport{Replicas: map[int]health.Replica{}, PendingClockStep: r.clock.GetPendingStep(), ClockError: r.clock.GetWallClockError()}
+	report := health.NodeReport{Replicas: map[int]health.Replica{}, PendingClockStep: r.clock.GetPendingStep()}
+	if r.clock.IsSynchronized() {
+		report.ClockError = r.clock.GetWallClockError()
+	}
 	report.ClockDoubt = r.node.GetClockDoubt()
 	for id := range v.Partitions {
 		report.Replicas[int(id)], _ = r.describeReplica(v, id)

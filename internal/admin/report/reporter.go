@@ -35,6 +35,7 @@ type View struct {
 type Clock interface {
 	Now() order.Timestamp
 	GetPendingStep() time.Duration
+	IsSynchronized() bool
 	GetWallClockError() time.Duration
 	GetCurrentRoundTrips() (matrix, jitter [][]time.Duration)
 }
