@@ -1,12 +1,17 @@
 package command
 
 import (
+	"math"
+	"strconv"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
+
+// multiPopArgumentCount counts the name, timeout, key count and end of BLMPOP and BZMPOP.
+const multiPopArgumentCount = 4
 
 var countCommandsByType = map[rowformat.ValueType]string{rowformat.TypeList: "llen", rowformat.TypeSortedSet: "zcard"}
 
@@ -18,8 +23,10 @@ type Wait struct {
 	Timeout time.Duration
 	// Probes has a KindStaleRead for each awaited key.
 	Probes []Operation
-	// CountServable returns the number of attempts that would succeed, from the reply to a probe.
-	CountServable func(reply []byte) int
+	// CountMembers returns the number of members that attempts could take, from the reply to a probe.
+	CountMembers func(reply []byte) int
+	// MaxTakenCount is the number of members that one attempt may remove.
+	MaxTakenCount int
 }
 
 // CompileWait takes a command with a Spec.Blocking.
@@ -41,7 +48,11 @@ func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error)
 	if spec.Blocking.HasDestination {
 		keys = keys[:len(keys)-1]
 	}
-	wait.QueueName, wait.CountServable = spec.Blocking.Type.String(), decodeMemberCount
+	wait.QueueName, wait.CountMembers, wait.MaxTakenCount = spec.Blocking.Type.String(), decodeMemberCount, 1
+	if spec.Blocking.HasLeadingTimeout && len(arguments) > len(keys)+multiPopArgumentCount {
+		count, _ := strconv.Atoi(string(arguments[len(arguments)-1])) // The first attempt has checked COUNT.
+		wait.MaxTakenCount = min(count, math.MaxInt32)
+	}
 	name := []byte(countCommandsByType[spec.Blocking.Type])
 	for _, key := range keys {
 		probe, err := compileRead(Lookup(name), [][]byte{name, key}, KindStaleRead, Options{})

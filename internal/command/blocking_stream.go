@@ -110,17 +110,15 @@ func computeQueueName(request *stream.ReadRequest) string {
 func compileStreamWait(arguments [][]byte) (Wait, error) {
 	request, err := stream.ParseRead(arguments)
 	wait := Wait{QueueName: computeQueueName(&request), Timeout: request.Timeout}
-	wait.CountServable = func(reply []byte) int {
-		switch _, entryCount := decodeBacklog(reply); {
-		case request.HasGroup && (bytes.HasPrefix(reply, []byte("-NOGROUP")) || bytes.HasPrefix(reply, []byte("-WRONGTYPE"))):
+	if request.HasGroup { // XREAD removes nothing.
+		wait.MaxTakenCount = min(request.Count, math.MaxInt32)
+	}
+	wait.CountMembers = func(reply []byte) int {
+		if request.HasGroup && (bytes.HasPrefix(reply, []byte("-NOGROUP")) || bytes.HasPrefix(reply, []byte("-WRONGTYPE"))) {
 			return math.MaxInt // Each attempt gets that error.
-		case entryCount == 0:
-			return 0
-		case request.HasGroup:
-			return 1 + (entryCount-1)/request.Count
-		default:
-			return math.MaxInt // XREAD consumes nothing.
 		}
+		_, entryCount := decodeBacklog(reply)
+		return entryCount
 	}
 	wait.Probes = make([]Operation, len(request.Keys))
 	for index := 0; err == nil && index < len(request.Keys); index++ {

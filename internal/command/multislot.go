@@ -61,7 +61,8 @@ func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 	}
 	for index := range x.program.instructions {
 		if i := &x.program.instructions[index]; hasTrait(i, registry.TraitPublishes) {
-			addKey(x.program.getFirstSlot(), getChannel(i))
+			addKey(x.program.getFirstSlot(), getChannel(i)) // Cluster version 1 has the message there.
+			addKey(x.program.selectMessageSlot(getChannel(i)), getChannel(i))
 		}
 	}
 	x.program.visitTokenRows(func(storageKey []byte) { addKey(rowformat.DecodeSlot(storageKey), storageKey) })

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -52,11 +53,24 @@ func newPublishCommand(class feed.Class) registry.RunFunction {
 			return ErrChannelTooLarge
 		}
 		if x.events.buffer != nil {
-			x.events.buffer.AddEvent(feed.Event{Class: class, Slot: x.program.getFirstSlot(), Subject: arguments[1], Payload: arguments[2]})
+			slot := x.program.getFirstSlot()
+			if x.GetClusterVersion() >= 2 { // The replicas must agree on the partition whose feed has the message.
+				slot = x.program.selectMessageSlot(arguments[1])
+			}
+			x.events.buffer.AddEvent(feed.Event{Class: class, Slot: slot, Subject: arguments[1], Payload: arguments[2]})
 		}
 		x.reply.WriteInteger(0)
 		return nil
 	}
+}
+
+// selectMessageSlot returns the slot of channel if the program has that, so that the message is in one feed with the channel's others.
+func (p *program) selectMessageSlot(channel []byte) uint16 {
+	slot := slotmap.GetSlot(channel)
+	if _, hasSlot := slices.BinarySearch(p.listSlots(), slot); hasSlot || p.tokenKey != nil && rowformat.DecodeSlot(p.tokenKey) == slot {
+		return slot
+	}
+	return p.getFirstSlot()
 }
 
 // getFirstSlot returns the slot of the first key, or else that of the token. A script without either runs in slot 0.
@@ -86,7 +100,7 @@ func useChannelAsKey(i *registry.Instruction) {
 // publishedChannels has the channels of a transaction that is being compiled. They conflict like keys, but may be of any slot.
 type publishedChannels struct {
 	hashes []order.KeyHash
-	first  []byte
+	names  [][]byte
 }
 
 func (c *publishedChannels) addInstruction(i *registry.Instruction) {
@@ -94,19 +108,19 @@ func (c *publishedChannels) addInstruction(i *registry.Instruction) {
 		return
 	}
 	channel := getChannel(i)
-	if c.hashes = append(c.hashes, order.HashKey(channel)); len(c.hashes) == 1 {
-		c.first = bytes.Clone(channel)
-	}
+	c.hashes, c.names = append(c.hashes, order.HashKey(channel)), append(c.names, bytes.Clone(channel))
 }
 
-// finishChannels limits the channels, and makes the first one the key of a transaction that has no other and no token.
+// finishChannels limits the channels, and makes them the keys of a transaction that has no other and no token.
 func (p *program) finishChannels() error {
 	channels := &p.added.channels
 	if channels.hashes = sortDistinct(channels.hashes); len(channels.hashes) > MaxWriteKeys {
 		return registry.NewLimitError("transaction", MaxWriteKeys, "channels")
 	}
 	if len(channels.hashes) > 0 && len(p.table.keys)+len(p.watches) == 0 && p.tokenKey == nil {
-		p.table.internKey(channels.first)
+		for _, name := range channels.names {
+			p.table.internKey(name)
+		}
 	}
 	return nil
 }

@@ -18,8 +18,6 @@ const (
 	// waiterCheckInterval is the period at which a waiter checks its connection, and the first of a key counts its
 	// members. That finds a change that this node has not executed, as after a snapshot or a slot migration.
 	waiterCheckInterval = time.Second
-	// remoteProbeInterval replaces it for the first waiter of a key whose replica is at another node of the site.
-	remoteProbeInterval = 50 * time.Millisecond
 	// awaitedKeyOverheadBytes is about the memory of an awaited key's arguments, probe and queue, without the probe's payload.
 	awaitedKeyOverheadBytes = 1 << 10
 )
@@ -33,6 +31,8 @@ type blockedCommand struct {
 	deadline time.Time
 	// isSignaled is guarded by pipeline.mutex.
 	isSignaled bool
+	// remoteKeyCount is its part of Server.polledKeyCount.
+	remoteKeyCount int
 	// failure is the reply if the wait has ended before its deadline.
 	failure error
 }
@@ -56,6 +56,7 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 	}
 	blocked := c.startWait(wait, startTime)
 	defer blocked.waiter.LeaveQueues()
+	defer blocked.setRemoteKeyCount(0)
 	c.publishActivity(true)
 	for blocked.waitForClaim() {
 		if err := c.authorizeCommand(spec, arguments); err != nil {
@@ -218,32 +219,4 @@ func (b *blockedCommand) endIfAbandoned() bool {
 		b.failure = errReadAheadSize
 	}
 	return c.isQuitting || b.failure != nil
-}
-
-// probeKeys tries to claim a member of each key whose first waiter it is. Otherwise it returns the time until its next call.
-func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
-	interval = waiterCheckInterval
-	for _, probe := range b.wait.Probes {
-		if key := probe.Keys[0]; b.waiter.StartProbe(key) {
-			if b.waiter.ClaimMember(key, b.runProbe(probe)) {
-				return true, 0
-			}
-			if b.connection.server.view.Load().ownedSlots.FindRun(probe.Slot).Version == 0 {
-				interval = remoteProbeInterval
-			}
-		}
-	}
-	return false, interval
-}
-
-// runProbe returns the number of attempts that the key of probe can serve.
-func (b *blockedCommand) runProbe(probe command.Operation) int {
-	c := b.connection
-	var reply []byte // guarded by pipeline.mutex, like isAnswered
-	isAnswered := false
-	c.server.options.Backend.SubmitFrom(&c.routing, probe, func(result []byte) { c.pipeline.resumeReader(func() { reply, isAnswered = result, true }) })
-	if !c.waitForBackend(func() bool { return isAnswered }) {
-		return 0
-	}
-	return b.wait.CountServable(reply)
 }

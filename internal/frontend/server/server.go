@@ -113,11 +113,13 @@ type Server struct {
 	// commandCount counts the commands that the connections have dispatched.
 	commandCount atomic.Uint64
 
-	options           Options
-	compileOptions    command.Options
-	startTime         time.Time
-	view              atomic.Pointer[siteView]
-	isDraining        atomic.Bool
+	options        Options
+	compileOptions command.Options
+	startTime      time.Time
+	view           atomic.Pointer[siteView]
+	isDraining     atomic.Bool
+	// polledKeyCount is the number of keys of other nodes that blocked clients probe periodically.
+	polledKeyCount    atomic.Int64
 	replySizes        replySizeTable
 	memory            memoryBudget
 	idleClients       idleQueue

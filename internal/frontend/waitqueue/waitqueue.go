@@ -33,8 +33,8 @@ type queueID struct {
 type queue struct {
 	slotKey order.KeyHash
 	waiters list.List // of *Waiter, the oldest first
-	// claimCount is the number of pops in flight.
-	claimCount int
+	// claimedCount is the number of members that the pops in flight may remove.
+	claimedCount int
 }
 
 // findFirst returns the oldest waiter without a claim, or nil.
@@ -79,10 +79,9 @@ type Waiter struct {
 	queueName string
 	signal    func()
 	elements  map[order.KeyHash]*list.Element
-	// claimed is the queue in whose claimCount it counts, or nil.
-	claimed *queue
-	// earlierClaimCount is the claimCount at the latest StartProbe.
-	earlierClaimCount int
+	// claimed is the queue whose claimedCount includes takenCount, or nil.
+	claimed    *queue
+	takenCount int
 }
 
 // AddWaiter appends a waiter to the queue with queueName of each of keys. signal is called when it is the first of a queue whose key,
@@ -145,26 +144,24 @@ func (t *Table) GetWaiterCount() int {
 func (w *Waiter) getQueue(key order.KeyHash) *queue { return w.table.queues[queueID{key, w.queueName}] }
 
 // StartProbe reports whether w is the oldest waiter without a claim on one of its keys. Only then may it count that
-// key's members, and call ClaimMember.
-func (w *Waiter) StartProbe(key order.KeyHash) (isFirst bool) {
+// key's members, and pass claimedCount to ClaimMembers.
+func (w *Waiter) StartProbe(key order.KeyHash) (claimedCount int, isFirst bool) {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
 	q := w.getQueue(key)
-	w.earlierClaimCount = q.claimCount
-	return q.findFirst() == w
+	return q.claimedCount, q.findFirst() == w
 }
 
-// ClaimMember reports whether one of the memberCount members of key remains after the pops that were in flight at
-// StartProbe. If so, the caller attempts its pop, and then calls ReleaseClaim or LeaveQueues.
-func (w *Waiter) ClaimMember(key order.KeyHash, memberCount int) bool {
+// ClaimMembers reports whether the caller may attempt a pop of up to takenCount of the memberCount members of key, and
+// then call ReleaseClaim or LeaveQueues. Pops in flight have no order, so beside others it needs enough members for all.
+func (w *Waiter) ClaimMembers(key order.KeyHash, takenCount, memberCount, claimedCount int) bool {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
-	q := w.getQueue(key)
-	if memberCount <= w.earlierClaimCount {
+	if memberCount == 0 || claimedCount > 0 && memberCount < claimedCount+takenCount {
 		return false
 	}
-	w.claimed = q
-	q.claimCount++
+	w.claimed, w.takenCount = w.getQueue(key), takenCount
+	w.claimed.claimedCount += takenCount
 	for key := range w.elements {
 		w.getQueue(key).signalFirst()
 	}
@@ -175,13 +172,12 @@ func (w *Waiter) ClaimMember(key order.KeyHash, memberCount int) bool {
 func (w *Waiter) ReleaseClaim() {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
-	q := w.claimed
-	w.claimed = nil
-	q.releaseClaim()
+	w.releaseClaimLocked()
 }
 
-func (q *queue) releaseClaim() {
-	q.claimCount--
+func (w *Waiter) releaseClaimLocked() {
+	q := w.claimed
+	w.claimed, q.claimedCount = nil, q.claimedCount-w.takenCount
 	q.signalFirst()
 }
 
@@ -201,6 +197,6 @@ func (w *Waiter) LeaveQueues() {
 		}
 	}
 	if w.claimed != nil {
-		w.claimed.releaseClaim()
+		w.releaseClaimLocked()
 	}
 }

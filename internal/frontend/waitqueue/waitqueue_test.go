@@ -21,20 +21,29 @@ func TestWaitersClaimMembersInArrivalOrder(t *testing.T) {
 		}
 		signals = ""
 	}
+	isFirst := func(w *Waiter) bool {
+		_, isFirst := w.StartProbe(key)
+		return isFirst
+	}
+	claimMembers := func(w *Waiter, takenCount, memberCount int) bool {
+		claimedCount, _ := w.StartProbe(key)
+		return w.ClaimMembers(key, takenCount, memberCount, claimedCount)
+	}
 	first, second := addWaiter("a", key, key), addWaiter("b", key)
 	table.NotifyKeys([]order.KeyHash{key + 1, key + filterSize, order.GetSlotKey(slot + 1)})
 	expectStep("other keys change", table.GetWaiterCount() == 2, "")
 	table.NotifyKeys([]order.KeyHash{order.GetSlotKey(slot)})
-	expectStep("a slot-wide proposal executes", first.StartProbe(key), "a")
+	expectStep("a slot-wide proposal executes", isFirst(first), "a")
 	table.NotifyKeys([]order.KeyHash{key})
-	expectStep("the key changes", first.StartProbe(key) && !second.StartProbe(key), "a")
-	expectStep("the first waiter claims", first.ClaimMember(key, 1) && second.StartProbe(key), "b")
-	expectStep("the only member is claimed", !second.ClaimMember(key, 1), "")
-	expectStep("a second member exists", second.ClaimMember(key, 2), "")
+	expectStep("the key changes", isFirst(first) && !isFirst(second), "a")
+	expectStep("the first waiter claims", claimMembers(first, 1, 1) && isFirst(second), "b")
+	expectStep("the only member is claimed", !claimMembers(second, 1, 1), "")
+	expectStep("a pop of ten could take the claimed member", !claimMembers(second, 10, 2), "")
+	expectStep("a second member exists", claimMembers(second, 1, 2), "")
 	first.ReleaseClaim()
-	expectStep("the first pop finds nothing", first.StartProbe(key), "a")
+	expectStep("the first pop finds nothing", isFirst(first), "a")
 	second.LeaveQueues()
-	expectStep("the second pop succeeds", first.StartProbe(key) && first.ClaimMember(key, 1), "a")
+	expectStep("the second pop succeeds", isFirst(first) && claimMembers(first, 1, 1), "a")
 	first.LeaveQueues()
 	expectStep("both have left", len(table.queues)+len(table.queuesByKey) == 0 && table.queueCount.Load() == 0 && table.GetWaiterCount() == 0, "")
 }

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestProbesOfOneWaiterRunConcurrently(t *testing.T) {
+	backend, probes := newMemoryBackend(), newManualBackend()
+	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		if operation.Kind == command.KindStaleRead {
+			probes <- done
+		} else {
+			done(backend.executeOperation(operation))
+		}
+	}))
+	server.connectBlockedClient(formatWideRead(maxProbeBatchSize))
+	for range maxProbeBatchSize {
+		testutil.ReceiveValue(t, probes)
+	}
+}
+
+// The site's other node has the slot of "b".
+func TestProbesOfRemoteKeysShareARate(t *testing.T) {
+	const otherKeyCount = 15_000
+	server := startServer(t, newTestOptions())
+	blocked := server.connectBlockedClient("BLPOP b {b}2 a 0")
+	waitUntil(t, "two keys are polled", func() bool { return server.polledKeyCount.Load() == 2 })
+	server.connectClient().runScript("RPUSH b x => 1")
+	blocked.expectReplies("[b x]")
+	waitUntil(t, "no key is polled", func() bool { return server.polledKeyCount.Load() == 0 })
+
+	arguments := bytes.Fields([]byte("BLPOP b 0"))
+	wait, err := command.CompileWait(command.Lookup(arguments[0]), arguments)
+	testutil.RequireNoError(t, err)
+	waiter := (&connection{server: server.Server, pipeline: newPipeline(&server.memory)}).startWait(wait, time.Now())
+	server.polledKeyCount.Add(otherKeyCount)
+	if _, interval := waiter.probeKeys(); interval < 750*time.Millisecond {
+		t.Errorf("beside %d polled keys, the interval is %v, expected at least 750ms", otherKeyCount, interval)
+	}
+}
+
+func TestWaitKnowsHowManyMembersItMayTake(t *testing.T) {
+	for line, expected := range map[string]int{
+		"BLPOP a 5 7": 1, "BLMPOP 0 2 a b LEFT": 1, "BLMPOP 0 2 a b LEFT COUNT 10": 10, "BZMPOP 0 1 a MIN COUNT 3": 3,
+		"XREAD COUNT 4 BLOCK 0 STREAMS s 0": 0, "XREADGROUP GROUP g c COUNT 4 BLOCK 0 STREAMS s >": 4,
+	} {
+		arguments := bytes.Fields([]byte(line))
+		if wait, err := command.CompileWait(command.Lookup(arguments[0]), arguments); wait.MaxTakenCount != expected {
+			t.Errorf("%s has MaxTakenCount %d and the error %v, expected %d", line, wait.MaxTakenCount, err, expected)
+		}
+	}
+}
