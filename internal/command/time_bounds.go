@@ -143,7 +143,7 @@ func NeedsLatest(payload []byte) bool {
 	if decoded, isPiece := decodePiece(payload); isPiece { // Every participant may use this piece's interval.
 		payload = decoded.transaction
 	}
-	if hasTokenFlag(payload) {
+	if HasTokenFlag(payload) {
 		return true
 	}
 	x, err := acquireExecutor(nil, order.Interval{}, payload)

@@ -38,7 +38,7 @@ func (p *program) matchesToken(r *rowformat.TokenRecord) bool {
 
 // precomputeTokenFingerprint saves each replica the digest of a compiled payload with a token. It returns 0 for any other.
 func precomputeTokenFingerprint(payload []byte, createdAt order.Milliseconds) uint64 {
-	if !hasTokenFlag(payload) || len(payload) > maxPrecomputedBytes {
+	if !HasTokenFlag(payload) || len(payload) > maxPrecomputedBytes {
 		return 0
 	}
 	var decoded program
@@ -47,8 +47,8 @@ func precomputeTokenFingerprint(payload []byte, createdAt order.Milliseconds) ui
 	return decoded.digestInstructions(decoded.instructionBytes, createdAt)
 }
 
-// hasTokenFlag is false for a piece, and for a payload with time bounds.
-func hasTokenFlag(payload []byte) bool {
+// HasTokenFlag reports whether a compiled payload has a token. It is false for a piece, and for a payload with time bounds.
+func HasTokenFlag(payload []byte) bool {
 	return (hasKeyTable(payload) || codec.HasVersion(payload, payloadVersion)) && payload[0]&payloadHasToken != 0
 }
 

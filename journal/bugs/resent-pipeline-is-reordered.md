@@ -26,6 +26,20 @@ Ordering W1 before W2 afterwards is not linearizable if a reader saw `sold` befo
 
 **Remedy.** One transaction with a `TOKEN` runs all of its writes or none.
 
-**Test.** `clients.TestResentPipelineKeepsOrderAfterPartialRefusal` is expected to fail.
+## A partial fix
 
-**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestRefusedWriteOfResentPipelineRunsLast`.
+Row L6, script `resent_pipeline_reorders_writes`. A model that tested the documented limits showed the same with redis-py's default retries.
+
+The argument above assumes that the retry of W1 must commit at once. One more refusal is enough to keep the order, and can be confined to a lost connection.
+A node now remembers its latest 32,768 refused writes that may have a token. If one arrives on another connection after its own has closed, and a later such write of that connection ran or is in flight,
+it gets `-NOQUORUM` once more. The library then reports W1's refusal and W2's result, as it would have without the loss.
+
+Refusing W2 on the first connection was considered again, and rejected. No event shows the end of a pipeline, so a pooled connection would refuse a hot key without end, or would have to be closed at each overload.
+It also cannot stop a W2 that is in flight when W1 is refused.
+
+**Cost.** A hash of the token, or of an `FCALL`, and one lookup under a mutex for each write with a token; up to about 6 MB; one more retry of such a write, even if the later one had another key.
+
+**What remains.** The order is still lost if the resend reaches another node or a restarted one, arrives before the node sees the close or refuses W1, or loses its replies too, and if W1 has no token.
+A full fix needs W2's proposal to name the unconfirmed tokens before it, and every replica to record them, which is a new format and was not built.
+
+**Tests.** `server.TestResentWriteThatWasOvertakenIsRefused` and `clients.TestResentPipelineKeepsOrderAfterPartialRefusal`. `clients.TestPipelineResentAtAnotherNodeKeepsOrderAfterPartialRefusal` is expected to fail.

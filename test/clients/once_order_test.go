@@ -3,7 +3,6 @@ package clients
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -92,8 +92,17 @@ func (c interceptedConnection) Write(request []byte) (int, error) {
 	return c.Conn.Write(request)
 }
 
-// The first write of a pipeline arrives during a partition and the second after it. Both replies are lost.
-func TestRefusedWriteOfResentPipelineRunsLast(t *testing.T) {
+func TestResentPipelineKeepsOrderAfterPartialRefusal(t *testing.T) {
+	testutil.RequireNoError(t, checkResentPipeline(t, 0))
+}
+
+func TestPipelineResentAtAnotherNodeKeepsOrderAfterPartialRefusal(t *testing.T) {
+	knownissue.ExpectFailure(t, func() error { return checkResentPipeline(t, 1) })
+}
+
+// checkResentPipeline sends a pipeline to node 0, whose first write arrives during a partition and the second after it. Both replies
+// are lost, and go-redis resends it to the node with resendIndex. It returns an error if the first write overwrites the second.
+func checkResentPipeline(t *testing.T, resendIndex int) error {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	node := cluster.GetFile().Nodes[0]
 	direct := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
@@ -103,6 +112,9 @@ func TestRefusedWriteOfResentPipelineRunsLast(t *testing.T) {
 	firstWrite := resp.AppendRequest(nil, "ONCE", "first", "SET", "seat", "held")
 	hasDropped := false
 	client := newPlainClient(t, &redis.Options{Addr: node.ClientAddress, Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if hasDropped {
+			address = cluster.GetFile().Nodes[resendIndex].ClientAddress
+		}
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		return interceptedConnection{connection, func(request []byte) error {
 			secondWrite, isPipeline := bytes.CutPrefix(request, firstWrite)
@@ -124,19 +136,16 @@ func TestRefusedWriteOfResentPipelineRunsLast(t *testing.T) {
 			}
 			cluster.ApplyFault("heal")
 			testutil.WaitUntil(t, "the second write succeeds", func() bool { return exchangeRequest(secondWrite) == "+OK\r\n" })
+			resendClient := newPlainClient(t, &redis.Options{Addr: cluster.GetFile().Nodes[resendIndex].ClientAddress})
+			testutil.RequireNoError(t, checkValue(t, resendClient, "seat", "sold"))
 			return io.EOF
 		}}, err
 	}})
-	// Only a refusal of the library's own resend makes this loop repeat.
-	testutil.WaitUntil(t, "both writes succeed", func() bool {
-		pipeline := client.Pipeline()
-		pipeline.Do(t.Context(), "ONCE", "first", "SET", "seat", "held")
-		pipeline.Do(t.Context(), "ONCE", "second", "SET", "seat", "sold")
-		_, err := pipeline.Exec(t.Context())
-		if errors.Is(err, io.EOF) {
-			t.Fatal("go-redis returned EOF, expected a resend")
-		}
-		return err == nil
-	})
-	testutil.RequireNoError(t, checkValue(t, direct, "seat", "held"))
+	pipeline := client.Pipeline()
+	pipeline.Do(t.Context(), "ONCE", "first", "SET", "seat", "held")
+	pipeline.Do(t.Context(), "ONCE", "second", "SET", "seat", "sold")
+	if _, err := pipeline.Exec(t.Context()); err != nil && !redis.HasErrorPrefix(err, "NOQUORUM") {
+		t.Fatalf("go-redis returned %v, expected the replies to its resend", err)
+	}
+	return checkValue(t, direct, "seat", "sold")
 }

@@ -23,6 +23,7 @@ const (
 
 // closeAfterReplies follows the last request. A client that only closes its sending side still gets every reply.
 func (c *connection) closeAfterReplies() {
+	c.writes.socket.Store(nil)
 	c.flushDeferredReplies()
 	c.requests, c.readAhead, c.transaction = nil, readAheadBuffer{}, transaction{}
 	c.closeSubscriber()

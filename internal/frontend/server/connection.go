@@ -69,6 +69,9 @@ type connection struct {
 	arrivals        arrivalTracker
 	isQuitting      bool
 	hasReadTimedOut bool
+	writes          *writeHistory
+	// writeDigest is that of the current command, until it has a request.
+	writeDigest writeDigest
 	// waitBytes is the memory of the blocking command that waits.
 	waitBytes int
 	// loginDeadline is zero after the login.
@@ -100,6 +103,8 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: computeMasterSeed(accepted.RemoteAddr()),
 		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
+	c.writes = &writeHistory{table: &server.refusedWrites}
+	c.writes.socket.Store(&c.socket)
 	c.routing.Credits = &c.pipeline.credits
 	c.call.server, c.call.ClientAddress = server, c.remoteAddress
 	c.inputWait.endWait()

@@ -43,6 +43,9 @@ func (c *connection) deferQueuedReply() {
 
 func (c *connection) flushDeferredReplies() {
 	if !c.deferred.isEmpty() {
+		digest := c.writeDigest // It belongs to the request of EXEC.
+		c.writeDigest = 0
 		c.queueReply(nil)
+		c.writeDigest = digest
 	}
 }

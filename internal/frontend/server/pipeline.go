@@ -144,7 +144,7 @@ func (p *pipeline) chargeKey(key order.KeyHash) bool {
 // appendComplete queues a request that the server answered itself.
 func (p *pipeline) appendComplete(r *request, reply []byte) {
 	p.mutex.Lock()
-	if p.shouldDiscardLocked(reply) {
+	if r.write.recordReply(reply); p.shouldDiscardLocked(reply) {
 		reply = replyReadDiscarded
 	}
 	r.reply, r.isComplete = reply, true
@@ -205,6 +205,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	}
 	if r.isComplete {
 		r.finishCall(reply)
+		r.write.recordReply(reply)
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		if p.writeCost -= r.writeCost; r.isListing {

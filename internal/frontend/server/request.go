@@ -34,6 +34,7 @@ type request struct {
 	needsArrayHeader bool          // see command.Call
 	isPush           bool          // reply has the pushes of a subscriber
 	receiverCounts   receiverCounts
+	write            trackedWrite
 
 	// Guarded by pipeline.mutex.
 	next          *request
@@ -77,6 +78,7 @@ func (c *connection) startRequest() *request {
 	r := newRequest(c.pipeline, c.identity.protocol)
 	r.deferred, c.deferred, c.hasCapacity = c.deferred, deferredReplies{}, false
 	r.stepwiseExec = c.lastExec
+	r.write, c.writeDigest = c.writes.startWrite(c.writeDigest), 0
 	return r
 }
 

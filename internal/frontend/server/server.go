@@ -122,6 +122,7 @@ type Server struct {
 	polledKeyCount    atomic.Int64
 	replySizes        replySizeTable
 	memory            memoryBudget
+	refusedWrites     refusalTable
 	idleClients       idleQueue
 	goroutines        sync.WaitGroup
 	backgroundContext context.Context // ends at Close

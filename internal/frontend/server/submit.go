@@ -18,6 +18,9 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return err
 	}
+	if spec.Name == "once" {
+		c.writeDigest = computeWriteDigest(arguments[1])
+	}
 	isReplicated := spec.Class == registry.ClassRead || spec.Class == registry.ClassWrite
 	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
 		return nil
@@ -36,6 +39,7 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 
 // submitCall is submitCommand for FCALL and FCALL_RO.
 func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
+	c.writeDigest = computeWriteDigest(arguments...) // Only the compilation finds a token.
 	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.refuseIfOverloaded(slot) {
 		return nil
 	}
@@ -70,6 +74,9 @@ func (c *connection) waitForCapacity(kind command.Kind) bool {
 }
 
 func (c *connection) submitOperation(operation command.Operation, needsArrayHeader bool) {
+	if c.refuseIfOvertaken(&operation) {
+		return
+	}
 	if !c.waitForCapacity(operation.Kind) {
 		c.queueReply(router.ReplyOverloaded.Data)
 		return

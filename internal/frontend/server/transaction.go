@@ -49,6 +49,8 @@ type transaction struct {
 	// commandCount is the number of +QUEUED replies.
 	commandCount   int
 	receiverCounts receiverCounts
+	// writeDigest is that of the token, or 0.
+	writeDigest writeDigest
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
@@ -66,7 +68,7 @@ func (t *transaction) isLarge() bool { return t.heldBytes >= minLargeTransaction
 
 // setFailure releases the commands and watches, since the next EXEC only replies with failure.
 func (t *transaction) setFailure(failure error) {
-	*t = transaction{isOpen: t.isOpen, commandCount: t.commandCount, failure: failure}
+	*t = transaction{isOpen: t.isOpen, commandCount: t.commandCount, writeDigest: t.writeDigest, failure: failure}
 }
 
 // chargeTransaction adds byteCount to heldBytes. After an error the caller must fail the transaction.
@@ -154,6 +156,9 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 }
 
 func (c *connection) queueInTransaction(spec *registry.Spec, arguments [][]byte) {
+	if spec.Name == "token" {
+		c.transaction.writeDigest = computeWriteDigest(arguments[2])
+	}
 	var err error
 	switch {
 	case c.arrivals.isExpired:
@@ -266,7 +271,7 @@ func (c *connection) submitWatch(keys [][]byte) error {
 }
 
 func (c *connection) submitTransaction() error {
-	if c.transaction.failure != nil {
+	if c.writeDigest = c.transaction.writeDigest; c.transaction.failure != nil {
 		return c.transaction.failure
 	}
 	if err := c.unqueuedGuards.checkCommands(c.transaction.commands.ListSpecs()...); err != nil {
