@@ -37,16 +37,19 @@ func newBackupCommand() *cobra.Command {
 	isSalvage := command.Flags().Bool("salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
 	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has")
 	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: accept data in which an earlier release may have left a restore unfinished; the keys that it had not written are missing")
+	acceptsSplits := command.Flags().Bool("split-transactions", false, "with --salvage: accept survivors that have only a part of some transactions across partitions")
 	isFollowing := command.Flags().Bool("follow", false, "after the snapshot, append every change until SIGINT or SIGTERM")
 	command.MarkFlagsMutuallyExclusive("follow", "salvage")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var manifest *backup.Manifest
 		switch {
 		case *isSalvage:
-			options := backup.SalvageOptions{Options: getOptions(), EarlierDirectory: *earlierDirectory, AcceptsPartialRestore: *isPartialRestore}
+			options := backup.SalvageOptions{Options: getOptions(), EarlierDirectory: *earlierDirectory, AcceptsPartialRestore: *isPartialRestore, AcceptsSplits: *acceptsSplits}
 			manifest, err = backup.SalvageBackup(command.Context(), options, directory)
 		case *isPartialRestore:
 			err = errors.New("--partial-restore needs --salvage")
+		case *acceptsSplits:
+			err = errors.New("--split-transactions needs --salvage")
 		case *earlierDirectory != "":
 			err = errors.New("--fill-from needs --salvage")
 		case *isFollowing:

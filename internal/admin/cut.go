@@ -41,6 +41,8 @@ type CutLease struct {
 	IsReleased bool  `json:"is_released,omitempty"`
 	// IsForChanges makes the replicas retain their changes for a ChangeRead, instead of a snapshot. The client chooses the ID.
 	IsForChanges bool `json:"is_for_changes,omitempty"`
+	// IsForSalvage renews the lease of PinnedSurvivors, which needs no majority.
+	IsForSalvage bool `json:"is_for_salvage,omitempty"`
 }
 
 // FindSnapshot returns the snapshot that has the rows of firstSlot, and the last consecutive slot for which that holds too.

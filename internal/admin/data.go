@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.
@@ -74,8 +75,13 @@ type Survivor struct {
 	Slots slotmap.Table `json:"slots"`
 	// UnconfirmedSlots replaces Slots if the store is of an earlier release, and so may have only a part of a restore.
 	UnconfirmedSlots slotmap.Table `json:"unconfirmed_slots,omitempty"`
-	// CompleteTime is that of replica.CheckpointSummary.
+	// CompleteTime, unless zero, precedes the acknowledgement of every write that the replica lacks.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
+	// Extent is zero at a node of release 05be01f4.
+	Extent replica.SnapshotExtent `json:"extent"`
+	// SlotTable is that of the epoch of Position. It is set only with Slots.
+	SlotTable   slotmap.Table `json:"slot_table,omitempty"`
+	IsRestoring bool          `json:"is_restoring,omitempty"`
 }
 
 // RowRead asks for the rows of some slots. The answer is a row stream of one snapshot. It starts at
@@ -85,7 +91,7 @@ type RowRead struct {
 	// Survivor, unless nil, is read without a quorum. Otherwise the snapshot has every write that was
 	// acknowledged before the request.
 	Survivor *ReplicaName `json:"survivor,omitempty"`
-	// Snapshot, unless nil, is read instead of a current one.
+	// Snapshot, unless nil, is read instead of a current one. With Survivor it is one of PinnedSurvivors.
 	Snapshot *CutSnapshot `json:"snapshot,omitempty"`
 	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix. The pages of a collection then directly precede its record.
 	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
@@ -155,6 +161,8 @@ type DataServer interface {
 	// CountKeys counts a key twice while its slot moves.
 	CountKeys(ctx context.Context, _ struct{}) (int64, error)
 	FindSurvivors(ctx context.Context, _ struct{}) ([]Survivor, error)
+	// PinSurvivors is FindSurvivors with snapshots that are kept for CutLeaseDuration, and compared with each other.
+	PinSurvivors(ctx context.Context, _ struct{}) (PinnedSurvivors, error)
 	// GetJobState returns nil for an unknown job.
 	GetJobState(ctx context.Context, name string) ([]byte, error)
 	// ListJobStates returns the content of each job row whose name starts with prefix.
@@ -209,6 +217,7 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("GET /data/target", AccessAdmin, server.GetTarget),
 		NewJSONRoute("GET /data/key-count", AccessAdmin, server.CountKeys),
 		NewJSONRoute("GET /data/survivors", AccessAdmin, server.FindSurvivors),
+		NewJSONRoute("POST /data/survivors", AccessAdmin, server.PinSurvivors),
 		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
 		NewJSONRoute("POST /data/jobs", AccessAdmin, server.ListJobStates),
 		NewJSONRoute("POST /data/fence", AccessAdmin, server.WriteFence),

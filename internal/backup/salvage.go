@@ -1,13 +1,12 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -23,18 +22,30 @@ type SalvageOptions struct {
 	EarlierDirectory string
 	// AcceptsPartialRestore includes slots that may have only a part of a backup, from a restore of an earlier release.
 	AcceptsPartialRestore bool
+	// AcceptsSplits writes a salvage that may have only a part of some transactions.
+	AcceptsSplits bool
 }
 
 // salvage reads each slot from the most advanced replica that has it, or else from an earlier backup.
 type salvage struct {
 	SalvageOptions
-	earlier *storedBackup
-
-	mutex sync.Mutex // guards the remaining fields during the download
-	slots slotmap.Table
+	admin.PinnedSurvivors
+	releaseLease func()
+	earlier      *storedBackup
+	slots        slotmap.Table
 	// hasUnconfirmedSlots means that a survivor has reported admin.Survivor.UnconfirmedSlots.
 	hasUnconfirmedSlots bool
-	replicas            map[slotmap.PartitionID]admin.ReplicaName
+}
+
+func newSalvage(options SalvageOptions, pinned admin.PinnedSurvivors) *salvage {
+	s := &salvage{SalvageOptions: options, PinnedSurvivors: pinned}
+	for _, survivor := range pinned.Survivors {
+		s.slots = s.slots.Merge(survivor.Slots)
+		if s.hasUnconfirmedSlots = s.hasUnconfirmedSlots || len(survivor.UnconfirmedSlots) > 0; s.AcceptsPartialRestore {
+			s.slots = s.slots.Merge(survivor.UnconfirmedSlots)
+		}
+	}
+	return s
 }
 
 // SalvageBackup is CreateBackup for a cluster in which a partition has lost its majority. The result may lack
@@ -47,10 +58,22 @@ func SalvageBackup(ctx context.Context, options SalvageOptions, directory string
 	if err != nil {
 		return nil, err
 	}
+	for attemptCount := 1; ; attemptCount++ {
+		manifest, err := attemptSalvage(ctx, c, options, directory)
+		if !errors.Is(err, admin.ErrCutLost) || attemptCount == maxCutCount {
+			return manifest, err
+		}
+		fmt.Fprintf(c.Progress, "the salvage starts again, because a survivor has restarted or moved: %v\n", err)
+	}
+}
+
+func attemptSalvage(ctx context.Context, c *cluster, options SalvageOptions, directory string) (*Manifest, error) {
 	s, keyCount, err := planSalvage(ctx, c, options)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	defer s.releaseLease()
+	switch {
 	case s.hasUnconfirmedSlots && !s.AcceptsPartialRestore:
 		return nil, errors.New("the stores of earlier releases do not record whether a restore is unfinished; add --partial-restore, which takes their keys in either case")
 	case !s.hasUnconfirmedSlots && s.AcceptsPartialRestore:
@@ -60,11 +83,19 @@ func SalvageBackup(ctx context.Context, options SalvageOptions, directory string
 		if s.EarlierDirectory == "" {
 			return nil, fmt.Errorf("no reachable replica has %d of the %d hash slots; start their nodes, or take them from an earlier backup with --fill-from", missingCount, slotmap.SlotCount)
 		}
-		s.earlier = &storedBackup{directory: s.EarlierDirectory}
-		if s.earlier.Manifest, err = CheckBackup(ctx, s.EarlierDirectory, c.Progress); err != nil {
+		if s.earlier, err = openBackup(ctx, s.EarlierDirectory, nil, c.Progress); err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.StartTime.Format(time.RFC3339))
+		defer s.earlier.closeFiles()
+		if err := s.earlier.checkFiles(ctx, c.Progress); err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.getStateTime().Format(time.RFC3339Nano))
+	}
+	if lines := s.listSplits(); len(lines) > 0 {
+		if fmt.Fprintln(c.Progress, strings.Join(lines, "\n")); !s.AcceptsSplits {
+			return nil, errSplitTransactions
+		}
 	}
 	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, keyCount, true)
 }
@@ -87,55 +118,8 @@ func (c *cluster) checkRestoreAbandoned(ctx context.Context) error {
 	return err
 }
 
-// findSurvivors adds the slots of the present survivors to s. A slot that has moved gets its new owner.
-func (s *salvage) findSurvivors(ctx context.Context, client admin.Client) ([]admin.Survivor, error) {
-	survivors, err := client.FindSurvivors(ctx)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, survivor := range survivors {
-		if s.replicas[survivor.Partition].Node == "" { // Any other replica may be behind the one that was reported.
-			s.replicas[survivor.Partition] = survivor.ReplicaName
-		}
-		s.slots = s.slots.Merge(survivor.Slots)
-		if s.hasUnconfirmedSlots = s.hasUnconfirmedSlots || len(survivor.UnconfirmedSlots) > 0; s.AcceptsPartialRestore {
-			s.slots = s.slots.Merge(survivor.UnconfirmedSlots)
-		}
-	}
-	return survivors, err
-}
-
-func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *salvage, keyCount int64, _ error) {
-	s = &salvage{SalvageOptions: options, replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
-	findSurvivors := func(client admin.Client, ctx context.Context) ([]admin.Survivor, error) {
-		return s.findSurvivors(ctx, client)
-	}
-	survivors, err := queryCluster(ctx, c, findSurvivors)
-	// A moving slot is missed if its destination answers before the copy, and its source after the deletion.
-	if err == nil && s.slots.CountSlots() < slotmap.SlotCount {
-		survivors, err = queryCluster(ctx, c, findSurvivors)
-	}
-	for _, survivor := range survivors {
-		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
-		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
-		switch {
-		case survivor.Node == "":
-			state = "no reachable replica has data"
-		case len(survivor.Slots)+len(survivor.UnconfirmedSlots) == 0:
-			state = survivor.Node + " has no complete slot, as during an unfinished restore"
-		case len(survivor.UnconfirmedSlots) > 0:
-			state = survivor.Node + " has the data of an earlier release, up to an unknown time"
-		case survivor.CompleteTime.IsZero():
-			state = fmt.Sprintf("%s is complete up to an unknown time in epoch %d", survivor.Node, survivor.Position.Epoch)
-		}
-		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, state)
-	}
-	return s, keyCount, err
-}
-
 // selectSurvivor limits read to the slots that have the same source as its first. It sets no Survivor if that is the earlier backup.
 func (s *salvage) selectSurvivor(read admin.RowRead) admin.RowRead {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	first := s.slots.FindRun(read.FirstSlot)
 	lastSlot := read.FirstSlot
 	for ; lastSlot < read.LastSlot; lastSlot++ {
@@ -144,19 +128,15 @@ func (s *salvage) selectSurvivor(read admin.RowRead) admin.RowRead {
 		}
 	}
 	if read.LastSlot = lastSlot; first.Version != 0 {
-		read.Survivor = new(s.replicas[first.Owner])
+		survivor := s.Survivors[slices.IndexFunc(s.Survivors, func(survivor admin.Survivor) bool { return survivor.Partition == first.Owner })]
+		read.Survivor, read.Snapshot = &survivor.ReplicaName, &admin.CutSnapshot{ID: s.ID, Partition: survivor.Partition, Position: survivor.Position}
 	}
 	return read
 }
 
 func (s *salvage) openStream(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
 	if read = s.selectSurvivor(read); read.Survivor != nil {
-		stream, err := client.ReadRows(ctx, read)
-		if err != nil { // The slot may have moved since the plan. The caller repeats the read.
-			_, findErr := s.findSurvivors(ctx, client)
-			return nil, cmp.Or(findErr, err)
-		}
-		return stream, nil
+		return client.ReadRows(ctx, read)
 	}
 	stream, output := io.Pipe()
 	go func() {

@@ -31,6 +31,7 @@ func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	s, _, err := planSalvage(t.Context(), target, SalvageOptions{})
 	testutil.RequireNoError(t, err)
+	defer s.releaseLease()
 	testutil.WaitUntil(t, "slots have moved", func() bool { return c.requestRebalance() < slotmap.SlotCount/2-segmentSlots })
 	manifest, err := writeBackup(t.Context(), download{cluster: target, openStream: s.openStream}, t.TempDir(), 0, true)
 	if testutil.RequireNoError(t, err); manifest.KeyCount != keyCount {
@@ -64,7 +65,7 @@ func TestSalvageDoesNotPrintProtocolTimeAsTrueTime(t *testing.T) {
 	}}
 	const refusal = "use the binary of the cluster's release"
 	for version, expected := range map[int]string{0: refusal, 1: refusal, admin.DataAPIVersion: "tokyo-0 is complete up to an unknown time"} {
-		responses := map[string]any{"/data/survivors": survivors, "/data/target": admin.DataTarget{Version: version, Bootstrap: "1"}}
+		responses := map[string]any{"/data/survivors": admin.PinnedSurvivors{Survivors: survivors}, "/data/target": admin.DataTarget{Version: version, Bootstrap: "1"}}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			maps.Copy(writer.Header(), request.Header)                      // A node repeats the bootstrap.
 			_ = json.NewEncoder(writer).Encode(responses[request.URL.Path]) // SalvageBackup reports a failure.

@@ -159,6 +159,9 @@ func (s *Server) usePin(name admin.CutSnapshot, use func(*partition.Pin) error) 
 		return admin.ErrCutLost
 	}
 	err := local.UsePin(partition.PinID(name.ID), name.Position, func(pin *partition.Pin) error {
+		if pin.Ownership == nil { // The pin is that of a salvage.
+			return admin.ErrCutLost
+		}
 		if replica.HasSuspendedProposals(pin.ScanExchangeRows) { // Rule X14.
 			return fmt.Errorf("%w: transactions at or below %v were waiting for another partition", admin.ErrCutLost, name.Position)
 		}
@@ -197,7 +200,7 @@ func (s *Server) openPinnedRows(id placement.PartitionID, open func(placement.Pa
 func (s *Server) UpdateCutLease(ctx context.Context, lease admin.CutLease) (struct{}, error) {
 	if lease.IsReleased {
 		go s.broadcastLease(ctx, lease)
-	} else if !s.broadcastLease(ctx, lease) {
+	} else if !s.broadcastLease(ctx, lease) && !lease.IsForSalvage {
 		return struct{}{}, fmt.Errorf("%w: the node does not reach a majority of the nodes", admin.ErrUnavailable)
 	}
 	return struct{}{}, nil

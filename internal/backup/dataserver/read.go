@@ -69,7 +69,7 @@ func (s *Server) findServingReplica(id placement.PartitionID) (*partition.Partit
 func (s *Server) useRequestedSnapshot(ctx context.Context, read replicaRowRead, use func(*statemachine.Snapshot, slotmap.Table) error) error {
 	switch {
 	case read.Survivor != nil:
-		return s.useSalvagedSnapshot(ctx, read.Partition, use)
+		return s.useSalvagedSnapshot(ctx, read, use)
 	case read.Snapshot != nil:
 		return s.usePinnedSnapshot(*read.Snapshot, use)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -51,45 +52,75 @@ func (s *Server) findSurvivor(ctx context.Context, id placement.PartitionID) ins
 		targets = append(targets, v.Placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
 	for _, outcome := range rpc.CallNodes[inspectedSurvivor](ctx, s.Calls, targets, methodInspectSurvivor, id) {
-		if found := outcome.Result; outcome.Err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
+		if found := outcome.Result; outcome.Err == nil && !best.IsOpening && (found.IsOpening || compareSurvivors(best.Survivor, found.Survivor) < 0) {
 			best = found
 		}
 	}
 	return best
 }
 
+// compareSurvivors orders replicas by their progress. A checkpoint's position passes suspended proposals, so it only breaks ties.
+func compareSurvivors(a, b admin.Survivor) int {
+	return cmp.Or(cmp.Or(a.Extent.Complete, a.Position).Compare(cmp.Or(b.Extent.Complete, b.Position)), a.Position.Compare(b.Position))
+}
+
 func (s *Server) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
 	if found.IsOpening = s.Replicas.IsOpeningReplicas(); found.IsOpening {
 		s.RequestOpening()
 	} else {
-		err = s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) (err error) {
-			found.Survivor, err = s.describeCheckpoint(id, snapshot)
-			return err
-		})
+		found.Survivor, err = s.pinSurvivor(ctx, admin.CutSnapshot{Partition: id})
 	}
-	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.Views.GetCluster().Nodes[s.Self].Name}
+	found.ReplicaName = s.getReplicaName(id)
 	return found, err
 }
 
+func (s *Server) getReplicaName(id placement.PartitionID) admin.ReplicaName {
+	return admin.ReplicaName{Partition: id, Node: s.Views.GetCluster().Nodes[s.Self].Name}
+}
+
 // useSalvagedSnapshot is useCurrentSnapshot without a quorum, so the snapshot may lack acknowledged writes.
-func (s *Server) useSalvagedSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
-	return s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) error {
-		survivor, err := s.describeCheckpoint(id, snapshot)
+func (s *Server) useSalvagedSnapshot(ctx context.Context, read replicaRowRead, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+	useSlots := func(snapshot *statemachine.Snapshot) error {
+		survivor, err := s.describeCheckpoint(read.Partition, snapshot)
 		if err != nil {
 			return err
 		}
 		return use(snapshot, survivor.Slots.Merge(survivor.UnconfirmedSlots))
-	})
+	}
+	if read.Snapshot != nil {
+		return s.usePinnedSurvivor(*read.Snapshot, useSlots)
+	}
+	return s.useLastCheckpoint(ctx, read.Partition, 0, useSlots)
 }
 
-func (s *Server) useLastCheckpoint(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
+// useLastCheckpoint also pins the snapshot, unless pinID is zero.
+func (s *Server) useLastCheckpoint(ctx context.Context, id placement.PartitionID, pinID admin.CutID, use func(*statemachine.Snapshot) error) error {
 	if local := s.Views.GetPartitions()[id]; local != nil {
-		return local.UseSnapshot(ctx, order.Position{}, use)
+		return local.UseSalvageSnapshot(ctx, partition.PinID(pinID), admin.CutLeaseDuration, use)
 	}
 	return s.Replicas.UseStoppedStore(id, use)
 }
 
-// describeCheckpoint sets all fields but ReplicaName. During a restore it lists no slot, since any may lack rows.
+// describeSurvivor dates a snapshot no later than its suspended writes were proposed, since another replica may have acknowledged them.
+func (s *Server) describeSurvivor(id placement.PartitionID, snapshot *statemachine.Snapshot) (admin.Survivor, error) {
+	survivor, err := s.describeCheckpoint(id, snapshot)
+	if err != nil {
+		return survivor, err
+	}
+	survivor.ReplicaName = s.getReplicaName(id)
+	unixOffset := s.Monitor.ReadInterval().UnixOffset
+	survivor.Extent, err = replica.ReadSnapshotExtent(snapshot.ScanExchangeRows, survivor.Position, len(s.Views.GetCluster().Sites), func(payload []byte) {
+		earliest := command.DecodeEarliestTime(payload)
+		if proposalTime := time.Unix(0, int64(earliest.Add(unixOffset))).UTC(); earliest == 0 {
+			survivor.CompleteTime = time.Time{}
+		} else if proposalTime.Before(survivor.CompleteTime) {
+			survivor.CompleteTime = proposalTime
+		}
+	})
+	return survivor, err
+}
+
+// describeCheckpoint ignores suspended proposals, and sets no ReplicaName. During a restore it lists no slot, since any may lack rows.
 func (s *Server) describeCheckpoint(id placement.PartitionID, snapshot *statemachine.Snapshot) (admin.Survivor, error) {
 	checkpoint := snapshot.GetCheckpoint()
 	survivor := admin.Survivor{Position: checkpoint.Position, KeyCount: snapshot.GetKeyCount()}
@@ -111,10 +142,11 @@ func (s *Server) describeCheckpoint(id placement.PartitionID, snapshot *statemac
 	case ownership == nil:
 		return survivor, datadir.ErrNoData
 	case ownership.RestorePhase.IsRestoring() || latest.IsRestoring():
+		survivor.IsRestoring = true
 	case summary.Ownership == nil || ownership.IsRestoreUnknown:
 		survivor.UnconfirmedSlots = command.SelectCompleteSlots(snapshot, ownership)
 	default:
-		survivor.Slots = command.SelectCompleteSlots(snapshot, ownership)
+		survivor.Slots, survivor.SlotTable = command.SelectCompleteSlots(snapshot, ownership), ownership.Table
 	}
 	return survivor, nil
 }

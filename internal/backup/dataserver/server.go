@@ -61,6 +61,8 @@ func New(dependencies Dependencies) *Server {
 func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodInspectSnapshot, s.inspectSnapshot)
 	rpc.AddMethod(s.Calls, methodInspectSurvivor, s.inspectSurvivor)
+	rpc.AddMethod(s.Calls, methodPinSurvivor, s.pinSurvivor)
+	rpc.AddMethod(s.Calls, methodFindSplits, s.findSplits)
 	rpc.AddMethod(s.Calls, methodFindPosition, s.findPosition)
 	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
 	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)

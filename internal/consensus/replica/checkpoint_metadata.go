@@ -16,7 +16,8 @@ const oldestCheckpointFormatVersion = 1
 type CheckpointSummary struct {
 	// Ownership is that of the checkpoint's epoch, or nil if that is unknown.
 	Ownership *slotmap.Ownership
-	// CompleteTime is a Unix time, or zero if none is known. The rows have every write that was acknowledged before it.
+	// CompleteTime is a Unix time, or zero if none is known. The rows have every write that was acknowledged before it,
+	// but for the suspended ones.
 	CompleteTime order.Timestamp
 }
 

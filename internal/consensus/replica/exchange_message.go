@@ -203,7 +203,7 @@ func (r *Replica) queueExchangeItem(to exchangeAddress, item *exchangeItem) {
 func (r *Replica) sendExchangeMessages() {
 	x := &r.transactions.exchange
 	for _, link := range x.unsentLinks {
-		if !r.isHalted() && r.isFrontierVisible() { // Rules 16 and L7.
+		if !r.isHalted() && r.maySendInputs() { // Rules 16 and L7.
 			link.isDisconnected = !x.send(link.partition, link.site, link.message)
 		}
 		link.message = link.message[:0]

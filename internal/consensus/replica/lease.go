@@ -43,6 +43,8 @@ type leaseState struct {
 	ownReadCount, peerReadCount uint64
 	// isHeld is the result of holdsLease in the last step. It only selects the queue of a new read.
 	isHeld bool
+	// salvagedFrontier is the frontier at the last PrepareSalvage.
+	salvagedFrontier order.Position
 }
 
 func (e *epoch) getLeases() *scheme.Leases { return &e.configuration.Scheme.Leases }
@@ -100,6 +102,11 @@ func (r *Replica) getFrontierLimit() order.Timestamp {
 func (r *Replica) isFrontierVisible() bool {
 	limit := r.getFrontierLimit()
 	return r.positions.frontier.Timestamp <= limit && limit != unsynchronizedLimit
+}
+
+// maySendInputs reports whether a partner may learn what this replica has executed (rule L7).
+func (r *Replica) maySendInputs() bool {
+	return r.isFrontierVisible() || r.now.Timestamp == 0 && !r.leases.salvagedFrontier.IsBefore(r.positions.frontier)
 }
 
 // buildLeaseReport applies rule L2.

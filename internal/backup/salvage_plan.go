@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+)
+
+// This file chooses the snapshots of a salvage, and reports what they lack (rule X23).
+
+const (
+	// salvagePlanInterval exceeds the interval at which a suspended piece asks for its inputs, and that of checkpoints.
+	salvagePlanInterval = 1500 * time.Millisecond
+	maxSalvagePlanCount = int(retryTimeout / salvagePlanInterval)
+)
+
+var errSplitTransactions = errors.New("the survivors may have only a part of some transactions; stop the clients and start every node that has its disk, " +
+	"restore a backup instead, or add --split-transactions and repair the keys above")
+
+// planSalvage pins the survivors again while those that lack something make progress. The caller calls releaseLease.
+func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *salvage, keyCount int64, _ error) {
+	var previous map[slotmap.PartitionID]survivorProgress
+	for planCount := 1; ; planCount++ {
+		pinned, err := queryCluster(ctx, c, admin.Client.PinSurvivors)
+		if err != nil {
+			return nil, 0, err
+		}
+		s = newSalvage(options, pinned)
+		s.releaseLease = c.startLeaseRenewal(ctx, admin.CutLease{ID: pinned.ID, IsForSalvage: true}, leaseRenewalInterval)
+		// A moving slot is missed if its destination is pinned before the copy, and its source after the deletion.
+		mayMissMovingSlot, current := planCount == 1 && s.slots.CountSlots() < slotmap.SlotCount, s.measureProgress()
+		if !mayMissMovingSlot && (len(current) == 0 || maps.Equal(current, previous)) || planCount == maxSalvagePlanCount {
+			break
+		}
+		s.releaseLease()
+		if previous = current; len(current) > 0 {
+			_ = timer.SleepFor(ctx, salvagePlanInterval) // The next request reports the end of ctx.
+		}
+	}
+	for _, survivor := range s.Survivors {
+		keyCount += survivor.KeyCount
+		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, describeSurvivor(survivor))
+	}
+	return s, keyCount, nil
+}
+
+type survivorProgress struct {
+	complete       order.Position
+	suspendedCount int
+}
+
+// measureProgress omits the survivors that lack no result which another survivor could supply or has.
+func (s *salvage) measureProgress() map[slotmap.PartitionID]survivorProgress {
+	isBehind := map[slotmap.PartitionID]bool{}
+	for _, split := range s.Splits {
+		isBehind[split.Partner] = true
+	}
+	measured := map[slotmap.PartitionID]survivorProgress{}
+	for _, survivor := range s.Survivors {
+		if survivor.Extent.SuspendedCount > 0 || isBehind[survivor.Partition] || s.countMovedSlots(survivor) > 0 {
+			measured[survivor.Partition] = survivorProgress{survivor.Extent.Complete, survivor.Extent.SuspendedCount}
+		}
+	}
+	return measured
+}
+
+// countMovedSlots counts the slots that survivor has not fenced, and that the salvage takes from a later owner. Those
+// can have a part of a transaction that the survivor lacks.
+func (s *salvage) countMovedSlots(survivor admin.Survivor) (movedCount int) {
+	for slot := range survivor.SlotTable.IterateSlots() {
+		if slot.Owner == survivor.Partition && s.slots.FindRun(slot.First).Version > slot.Version {
+			movedCount++
+		}
+	}
+	return movedCount
+}
+
+func describeSurvivor(survivor admin.Survivor) string {
+	switch {
+	case survivor.Node == "":
+		return "no reachable replica has data"
+	case len(survivor.Slots)+len(survivor.UnconfirmedSlots) == 0:
+		return survivor.Node + " has no complete slot, as during an unfinished restore"
+	case len(survivor.UnconfirmedSlots) > 0:
+		return survivor.Node + " has the data of an earlier release, up to an unknown time"
+	}
+	state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
+	if survivor.CompleteTime.IsZero() {
+		state = fmt.Sprintf("%s is complete up to an unknown time in epoch %d", survivor.Node, survivor.Position.Epoch)
+	}
+	if count := survivor.Extent.SuspendedCount; count > 0 {
+		state += fmt.Sprintf(" and has later writes too, but not %d that wait for another partition", count)
+	}
+	return state
+}
+
+// listSplits returns a line for each cause of a partial transaction, and for each key that is known to be affected.
+func (s *salvage) listSplits() (lines []string) {
+	if s.IsUnchecked {
+		lines = append(lines, "the comparison of the survivors' transactions has timed out")
+	}
+	for _, split := range s.Splits {
+		if split.TransactionCount > 0 {
+			lines = append(lines, fmt.Sprintf("partition %d has %d transactions that partition %d may lack, on these keys:", split.Partition, split.TransactionCount, split.Partner))
+		}
+		for _, key := range split.Keys {
+			lines = append(lines, fmt.Sprintf("  %q", key))
+		}
+		if split.IsIncomplete {
+			lines = append(lines, fmt.Sprintf("partition %d may have transactions on unlisted keys that partition %d lacks", split.Partition, split.Partner))
+		}
+	}
+	for _, survivor := range s.Survivors {
+		if count := s.countMovedSlots(survivor); count > 0 {
+			lines = append(lines, fmt.Sprintf("%d hash slots have left partition %d after the state of %s, and may have transactions that it lacks", count, survivor.Partition, survivor.Node))
+		}
+		if s.earlier != nil && len(survivor.Slots) > 0 && !survivor.CompleteTime.IsZero() && survivor.CompleteTime.Before(s.earlier.getStateTime()) {
+			lines = append(lines, fmt.Sprintf("the backup of --fill-from is later than partition %d, and may have transactions that it lacks", survivor.Partition))
+		}
+	}
+	return lines
+}
+
+// getStateTime returns the time of the state that a restore of the backup has.
+func (m *Manifest) getStateTime() time.Time { return cmp.Or(m.Until, m.StartTime) }

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestSalvageFillsInTheLastStateOfAFollowingBackup(t *testing.T) {
+	runInParallel(t)
+	source := startCluster(t, 2)
+	source.runCommands([]any{"SET", "{a}seat", "free"}, []any{"SET", "{a}deleted", 1}) // in partition 1
+	follower := startFollowerProcess(source)
+	source.runCommands([]any{"SET", "{a}seat", "sold"}, []any{"DEL", "{a}deleted"})
+	testutil.RequireNoError(t, follower.Process.Signal(syscall.SIGINT))
+	follower.waitForExit(0)
+	expected := source.exportLines("")
+	source.ApplyFault("wipe", "site0/1", "site1/1", "site2/1")
+	directory := t.TempDir()
+	source.runExecutable(0, "backup", "--salvage", "--fill-from", follower.directory, "--output", directory)
+	testutil.RequireNoError(t, source.Stop())
+
+	target := startCluster(t, 1)
+	target.runExecutable(0, "restore", "--input", directory)
+	requireEqualLines(t, target.exportLines(""), expected)
+}
+
+func TestSalvageReadsNoWriteThatFollowsItsPlan(t *testing.T) {
+	runInParallel(t)
+	c := startCluster(t, 1)
+	target, err := connectCluster(t.Context(), c.getOptions(0))
+	testutil.RequireNoError(t, err)
+	s, _, err := planSalvage(t.Context(), target, SalvageOptions{})
+	testutil.RequireNoError(t, err)
+	defer s.releaseLease()
+	c.runCommands([]any{"MSET", "a", 1, "b", 1})
+	testutil.WaitUntil(t, "every replica has checkpointed the write", func() bool {
+		for index := range c.GetFile().Nodes {
+			if keyCount, err := c.getOptions(index).Client.CountKeys(t.Context()); err != nil || keyCount == 0 {
+				return false
+			}
+		}
+		return true
+	})
+	manifest, err := writeBackup(t.Context(), download{cluster: target, openStream: s.openStream}, t.TempDir(), 0, true)
+	if testutil.RequireNoError(t, err); manifest.KeyCount != 0 {
+		t.Fatalf("the salvage has %d keys; expected 0, since each segment is read from the same snapshot", manifest.KeyCount)
+	}
+}
+
+func TestSalvageReportsSourcesThatAreLaterThanASurvivor(t *testing.T) {
+	now, firstSlots := time.Now(), slotmap.Table{{Last: 9, Version: 1}}
+	outdated := admin.Survivor{ReplicaName: admin.ReplicaName{Node: "tokyo-0"}, Slots: firstSlots, SlotTable: firstSlots, CompleteTime: now}
+	destination := admin.Survivor{ReplicaName: admin.ReplicaName{Partition: 1, Node: "tokyo-1"}, Slots: slotmap.Table{{Last: 2, Owner: 1, Version: 2}}}
+	s := newSalvage(SalvageOptions{}, admin.PinnedSurvivors{Survivors: []admin.Survivor{outdated, destination}})
+	s.earlier = &storedBackup{Manifest: &Manifest{StartTime: now.Add(-time.Hour), Until: now.Add(time.Second)}}
+	requireEqualLines(t, s.listSplits(), []string{
+		"3 hash slots have left partition 0 after the state of tokyo-0, and may have transactions that it lacks",
+		"the backup of --fill-from is later than partition 0, and may have transactions that it lacks",
+	})
+}

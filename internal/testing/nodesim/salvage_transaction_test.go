@@ -1,0 +1,152 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// counterKeys are in partitions 0 and 1.
+var counterKeys = []string{"{b}count", "{a}count"}
+
+// incrementCounters commits count transactions that each increment both counterKeys, and returns the times of their replies.
+func (p procedure) incrementCounters(m *Machine, count int) (replyTimes []time.Time) {
+	p.t.Helper()
+	for range count {
+		if reply := p.runCommand(m, "FCALL", "onetrip_exec", 2, counterKeys[0], counterKeys[1], 2, "INCR", 1, 2, "INCR", 2); !strings.HasPrefix(reply, "[") {
+			p.t.Fatalf("a transaction replied %q; expected both counts", reply)
+		}
+		replyTimes = append(replyTimes, time.Now())
+	}
+	return replyTimes
+}
+
+func (p procedure) runSalvage(m *Machine, acceptsSplits bool) (directory, output string, err error) {
+	var progress strings.Builder
+	options := backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: io.MultiWriter(&progress, p.t.Output())}
+	directory = p.t.TempDir()
+	_, err = backup.SalvageBackup(p.t.Context(), backup.SalvageOptions{Options: options, AcceptsSplits: acceptsSplits}, directory)
+	return directory, progress.String(), err
+}
+
+// restoreCounters restores directory into the emptied cluster, and returns the values of counterKeys.
+func (p procedure) restoreCounters(directory string) (counts [2]int) {
+	p.t.Helper()
+	m := p.Sites[0][0]
+	restartEmpty(p.ListMachines()...)
+	p.waitForSuccess(func(ctx context.Context) error { return m.GetAdminClient().InitializeForRestore(ctx) })
+	_, err := backup.RestoreBackup(p.t.Context(), backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: p.t.Output()}, directory)
+	testutil.RequireNoError(p.t, err)
+	for index, key := range counterKeys {
+		p.waitForSuccess(func(context.Context) (err error) {
+			counts[index], err = strconv.Atoi(p.runCommand(m, "INCRBY", key, 0))
+			return err
+		})
+	}
+	return counts
+}
+
+func (p procedure) stopSite(site int) {
+	for _, m := range p.Sites[site] {
+		m.Kill()
+	}
+	for _, key := range counterKeys {
+		p.waitForReply(p.Sites[0][0], "OK", "SET", key, 0)
+	}
+}
+
+func TestSalvageRefusesSplitTransactionsAndPrefersReplicaWithoutSuspension(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		time.Sleep(storeFlushDuration)
+		p.stopSite(2)
+		p.incrementCounters(p.Sites[0][0], 3)
+		p.waitForReply(p.Sites[0][0], "4", "INCR", counterKeys[0])
+		time.Sleep(2 * storeFlushDuration) // The replicas drop the inputs of finished pieces from memory.
+		restartEmpty(p.Sites[0][1], p.Sites[1][1])
+		for _, m := range p.Sites[2] {
+			m.Start()
+		}
+		client, suspendedSite := p.Sites[2][0].GetAdminClient(), p.Sites[2][0]
+		time.Sleep(3 * time.Second)
+		for range 10 {
+			survivors, err := client.FindSurvivors(t.Context())
+			if testutil.RequireNoError(t, err); survivors[0].Extent.SuspendedCount > 0 {
+				t.Fatalf("the survivor is %+v; expected one without suspended proposals", survivors[0])
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		_, output, err := p.runSalvage(suspendedSite, false)
+		p.requireError(err, "--split-transactions")
+		p.requireError(errors.New(output), fmt.Sprintf("partition 0 has 3 transactions that partition 1 may lack, on these keys:\n  %q\n", counterKeys[0]))
+		directory, _, err := p.runSalvage(suspendedSite, true)
+		if testutil.RequireNoError(t, err); p.restoreCounters(directory) != [2]int{4, 0} {
+			t.Error("the salvage does not have exactly the writes of the intact partition")
+		}
+	})
+}
+
+func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		time.Sleep(storeFlushDuration)
+		p.stopSite(2)
+		startTime := time.Now()
+		replyTimes := p.incrementCounters(p.Sites[0][0], 20)
+		p.Sites[0][0].Kill()
+		p.Sites[1][0].Kill()
+		restartEmpty(p.Sites[0][1], p.Sites[1][1])
+		for _, m := range append(p.ListMachines(2), p.Sites[0][0], p.Sites[1][0]) {
+			m.Start()
+		}
+		time.Sleep(2 * storeFlushDuration)
+		survivors, err := p.Sites[0][0].GetAdminClient().FindSurvivors(t.Context())
+		testutil.RequireNoError(t, err)
+		directory, _, err := p.runSalvage(p.Sites[0][0], true)
+		testutil.RequireNoError(t, err)
+		count := p.restoreCounters(directory)[0]
+		if actual := survivors[0].CompleteTime; actual.Before(startTime.Add(-time.Second)) || count < len(replyTimes) && actual.After(replyTimes[count]) {
+			t.Errorf("the salvage has %d transactions and the time %v; they began at %v and were acknowledged at %v", count, actual, startTime, replyTimes)
+		}
+	})
+}
+
+// The replicas of the only site replay their logs without a majority, and suspend the pieces in them before they can exchange inputs.
+func TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint(t *testing.T) {
+	for name, maxClockError := range map[string]time.Duration{"without local reads": 0, "with local reads": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+				p.scenario.MaxClockError = maxClockError
+				if testutil.RequireNoError(t, p.bootstrapCluster(t.Context())); maxClockError > 0 {
+					p.waitForLocalReads()
+				}
+				time.Sleep(storeFlushDuration)
+				const transactionCount = 20
+				p.incrementCounters(p.Sites[2][0], transactionCount)
+				for _, key := range append(storedKeys, storedKeys...) { // Later writes make the decisions of the pieces durable.
+					p.waitForReply(p.Sites[2][0], "OK", "SET", key, "sold")
+				}
+				for _, m := range p.ListMachines() {
+					m.Kill()
+				}
+				for _, m := range p.Sites[2] {
+					m.Start()
+					time.Sleep(settlingDuration)
+				}
+				directory, _, err := p.runSalvage(p.Sites[2][0], false)
+				testutil.RequireNoError(t, err)
+				if counts := p.restoreCounters(directory); counts != [2]int{transactionCount, transactionCount} {
+					t.Errorf("the salvaged counts are %v; expected %d each", counts, transactionCount)
+				}
+			})
+		})
+	}
+}
