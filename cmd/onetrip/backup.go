@@ -98,6 +98,8 @@ func newRestoreCommand() *cobra.Command {
 	getOptions := addTransferFlags(command)
 	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
 	untilText := command.Flags().String("until", "", "restore a backup of --follow as of this RFC 3339 `time`, instead of the last that it covers")
+	omitsChanges := command.Flags().Bool("without-changes", false, "restore only the snapshot of a backup of --follow, whose change log may be missing or damaged")
+	command.MarkFlagsMutuallyExclusive("until", "without-changes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		var until *time.Time
 		if command.Flags().Changed("until") {
@@ -108,7 +110,13 @@ func newRestoreCommand() *cobra.Command {
 			}
 			until = &parsed
 		}
-		manifest, err := backup.RestoreBackupUntil(command.Context(), getOptions(), directory, until)
+		var manifest *backup.Manifest
+		var err error
+		if *omitsChanges {
+			manifest, err = backup.RestoreSnapshot(command.Context(), getOptions(), directory)
+		} else {
+			manifest, err = backup.RestoreBackupUntil(command.Context(), getOptions(), directory, until)
+		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "restored %s\n", describeBackup(manifest))
 		}

@@ -49,6 +49,9 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 	if d.cut != nil {
 		b.manifest.Cut = &d.cut.Cut
 	}
+	if d.hasChangeLog {
+		b.manifest.ChangeByteCount = new(int64)
+	}
 	d.createFile, d.usePart, d.bar = b.createFile, b.addFile, progress.StartBar(d.cluster.Progress, "backup", keyCount, "keys")
 	err := d.readSegments(ctx)
 	if err == nil {

@@ -40,6 +40,8 @@ type download struct {
 	usePart func(part, *os.File) error
 	// keepsFilesOpen leaves the closing of the files to the caller.
 	keepsFilesOpen bool
+	// hasChangeLog makes writeBackup list a change log in the manifest.
+	hasChangeLog bool
 	// checkResult, unless nil, follows the last part.
 	checkResult func(context.Context) error
 }

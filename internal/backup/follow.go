@@ -56,11 +56,12 @@ func FollowBackup(ctx context.Context, options Options, directory string, onFoll
 			return err
 		}
 		defer f.closeLog()
+		d.hasChangeLog = true
 		if manifest, err = writeBackup(ctx, d, directory, d.cut.KeyCount, false); err != nil {
 			_ = os.Remove(filepath.Join(directory, changelog.FileName)) // A restore refuses it without the manifest.
 			return err
 		}
-		if err := f.runUntilStopped(ctx, manifest, onFollowing); err != nil {
+		if err := cmp.Or(f.runUntilStopped(ctx, manifest, onFollowing), f.recordLength(manifest)); err != nil {
 			followErr = fmt.Errorf("the backup in %s covers %v, and cannot be continued; start a new one: %w", directory, manifest.Coverage, err)
 		}
 		return nil
@@ -70,8 +71,11 @@ func FollowBackup(ctx context.Context, options Options, directory string, onFoll
 
 // follower appends the changes of every partition to a log.
 type follower struct {
-	cluster *cluster
-	log     *changelog.Writer
+	cluster   *cluster
+	directory string
+	log       *changelog.Writer
+	// syncedByteCount is the length of the log at its last sync.
+	syncedByteCount int64
 	// ctx ends with the first error of a stream.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -83,7 +87,7 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 	if err := diskfile.CreateDirectory(cmp.Or(d.cluster.directories, vfs.Default), filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
-	f := &follower{cluster: d.cluster}
+	f := &follower{cluster: d.cluster, directory: directory}
 	if f.log, err = changelog.CreateWriter(directory, d.cut.Cut); err != nil {
 		return nil, err
 	}
@@ -102,6 +106,13 @@ func (f *follower) closeLog() {
 	_ = f.log.Close() // The reported coverage has been synced.
 }
 
+// recordLength rewrites the manifest with the synced length. A rewrite at each sync would make a copy of the running backup count as truncated.
+func (f *follower) recordLength(manifest *Manifest) error {
+	b := &backup{directory: f.directory, manifest: *manifest}
+	b.manifest.ChangeByteCount = new(f.syncedByteCount)
+	return b.writeManifest(cmp.Or(f.cluster.directories, vfs.Default))
+}
+
 // runUntilStopped syncs the log and updates manifest.Coverage, until that includes the end of ctx or a stream fails.
 func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFollowing func(*Manifest)) error {
 	var progressTime time.Time
@@ -112,7 +123,10 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 			return cmp.Or(err, streamErr)
 		}
 		isFirst := manifest.Coverage.IsEmpty()
-		if manifest.Coverage = coverage; isFirst {
+		if manifest.Coverage, f.syncedByteCount = coverage, byteCount; isFirst {
+			if err := f.recordLength(manifest); err != nil {
+				return err
+			}
 			onFollowing(manifest)
 		}
 		if time.Since(progressTime) >= followProgressInterval {

@@ -23,7 +23,7 @@ const (
 	// manifestName is written last, so a directory without it is an incomplete backup.
 	manifestName = "manifest.json"
 	// backupVersion rises with each new format of a row or field of the manifest, which earlier releases would report as damage.
-	backupVersion       = 4
+	backupVersion       = 5
 	oldestBackupVersion = 2
 )
 
@@ -41,7 +41,10 @@ type Manifest struct {
 	ByteCount int64 `json:"byte_count"`
 	// Files cover every slot, in ascending order.
 	Files []backupFile `json:"files"`
-	// Checksum is the SHA-256 of the compact JSON of the other fields. It identifies the backup.
+	// ChangeByteCount is set if the backup has a change log, of which that many bytes were durable. It is raised when the
+	// log first covers a time, and when it ends. A manifest of version 4 lacks it.
+	ChangeByteCount *int64 `json:"change_byte_count,omitempty"`
+	// Checksum is the SHA-256 of the compact JSON of the other fields.
 	Checksum string `json:"sha256,omitempty"`
 	// Coverage is that of the backup's change log, and Until the time to which that was applied. Both are zero without one.
 	Coverage changelog.Coverage `json:"-"`
@@ -72,6 +75,12 @@ func (m Manifest) computeChecksum() (string, error) {
 	}
 	checksum, _, err := computeChecksum(bytes.NewReader(encoded))
 	return checksum, err
+}
+
+// computeID identifies the backup while its change log grows.
+func (m Manifest) computeID() (string, error) {
+	m.ChangeByteCount = nil
+	return m.computeChecksum()
 }
 
 func (m *Manifest) writeJSON(output io.Writer) (err error) {

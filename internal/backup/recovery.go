@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"runtime"
 	"time"
@@ -40,17 +41,34 @@ func (r *recovery) getFile(firstSlot uint16) *os.File {
 	return r.files[firstSlot]
 }
 
-// openBackup selects the state of the backup in directory at until, or else its last. The caller calls closeFiles.
-func openBackup(ctx context.Context, directory string, until *time.Time, progressOutput io.Writer) (*storedBackup, error) {
+const snapshotRemedy = "restore --without-changes restores only its snapshot"
+
+// openSnapshot selects the snapshot of the backup in directory. Its Checksum is then the backup's ID.
+func openSnapshot(directory string) (*storedBackup, error) {
 	manifest, err := readManifest(directory)
 	if err != nil {
 		return nil, err
 	}
-	b, r := &storedBackup{Manifest: manifest, directory: directory}, new(recovery)
+	manifest.Checksum, err = manifest.computeID()
+	return &storedBackup{Manifest: manifest, directory: directory}, err
+}
+
+// openBackup selects the state of the backup in directory at until, or else its last. The caller calls closeFiles.
+func openBackup(ctx context.Context, directory string, until *time.Time, progressOutput io.Writer) (*storedBackup, error) {
+	b, err := openSnapshot(directory)
+	if err != nil {
+		return nil, err
+	}
+	manifest, r := b.Manifest, new(recovery)
 	if err = fs.ErrNotExist; manifest.Cut != nil {
 		r.log, err = changelog.OpenLog(ctx, directory, *manifest.Cut, progressOutput)
 	}
+	if err == nil { // A manifest of version 4 has no length, so only the first batch is required.
+		r.log.RequireLength(*cmp.Or(manifest.ChangeByteCount, new(int64(1))))
+	}
 	switch {
+	case errors.Is(err, fs.ErrNotExist) && manifest.ChangeByteCount != nil:
+		return nil, fmt.Errorf("the backup is incomplete: %w; %s", err, snapshotRemedy)
 	case errors.Is(err, fs.ErrNotExist) && until == nil:
 		return b, nil
 	case errors.Is(err, fs.ErrNotExist):
@@ -58,9 +76,12 @@ func openBackup(ctx context.Context, directory string, until *time.Time, progres
 			until.UTC().Format(time.RFC3339Nano), changelog.FileName, manifest.StartTime.Format(time.RFC3339))
 	case err != nil:
 		return nil, err
-	case until == nil && (r.log.Corruption != nil || r.log.Coverage.IsEmpty()):
+	case until == nil && r.log.Corruption != nil:
 		r.log.Close()
-		return b, r.log.Corruption
+		return nil, fmt.Errorf("%w; %s", r.log.Corruption, snapshotRemedy)
+	case until == nil && r.log.Coverage.IsEmpty():
+		r.log.Close()
+		return b, nil
 	}
 	b.recovery, b.Coverage, b.Until = r, r.log.Coverage, cmp.Or(until, &r.log.Coverage.End).UTC()
 	b.Checksum += "@" + b.Until.Format(time.RFC3339Nano) // A restore to another time must not resume this one.
@@ -68,6 +89,18 @@ func openBackup(ctx context.Context, directory string, until *time.Time, progres
 		r.log.Close()
 	}
 	return b, err
+}
+
+// findRequiredPositions bounds the positions of the pieces of the backup's transactions, as far as it records them.
+func (b *storedBackup) findRequiredPositions() cut.Positions {
+	required := cut.Positions{}
+	if b != nil && b.Cut != nil {
+		maps.Copy(required, b.Cut.Required)
+	}
+	if b != nil && b.recovery != nil {
+		b.recovery.log.RaiseToRequirements(required)
+	}
+	return required
 }
 
 func (b *storedBackup) closeFiles() {

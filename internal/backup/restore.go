@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -44,11 +46,24 @@ func RestoreBackupUntil(ctx context.Context, options Options, directory string, 
 		return nil, err
 	}
 	defer stored.closeFiles()
+	return stored.runRestore(ctx, options)
+}
+
+// RestoreSnapshot is RestoreBackup without the backup's change log, which may be missing or damaged.
+func RestoreSnapshot(ctx context.Context, options Options, directory string) (*Manifest, error) {
+	stored, err := openSnapshot(directory)
+	if err != nil {
+		return nil, err
+	}
+	return stored.runRestore(ctx, options)
+}
+
+func (b *storedBackup) runRestore(ctx context.Context, options Options) (*Manifest, error) {
 	c, err := connectCluster(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	manifest, r := stored.Manifest, &restoreRun{storedBackup: stored, cluster: c}
+	manifest, r := b.Manifest, &restoreRun{storedBackup: b, cluster: c}
 	if err = r.acquireJob(ctx); err == nil {
 		err = r.runJob(ctx)
 	}
@@ -105,6 +120,11 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 		if err != nil || keyCount > 0 && !r.initialPhase.IsRestoring() {
 			return cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
 		}
+		if !r.initialPhase.IsRestoring() {
+			if err := c.checkNoTokens(ctx); err != nil {
+				return err
+			}
+		}
 		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime, Until: r.Until}), false
 	case j.Progress.Checksum != r.Checksum && j.Progress.BackupStartTime.Equal(r.StartTime) && !j.Progress.Until.IsZero():
 		return fmt.Errorf("the cluster has an unfinished restore of this backup to another time; resume it with --until %s", j.Progress.Until.Format(time.RFC3339Nano))
@@ -114,6 +134,27 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 		r.job, r.isResumed = j, true
 	}
 	return nil
+}
+
+var errHasTokens = errors.New("the cluster is not empty: it has the tokens of earlier writes, which would resolve as committed although the backup may lack them; restore into a new cluster")
+
+// checkNoTokens returns errHasTokens if the cluster has a client's token.
+func (c *cluster) checkNoTokens(ctx context.Context) error {
+	d := download{cluster: c, createFile: createTemporaryFile, openStream: readFromCluster, bar: progress.StartBar(io.Discard, "check", 0, "keys")}
+	d.usePart = func(_ part, file *os.File) error {
+		_, err := scanPart(file, func(row rowformat.Row) error {
+			if kind := row.StorageKey[0]; (kind == rowformat.RowToken || kind == rowformat.RowCompactToken) && !rowformat.IsInternalToken(row.StorageKey) {
+				return errHasTokens
+			}
+			return nil
+		})
+		return err
+	}
+	err := d.readSegments(ctx)
+	if d.bar.Finish(err); errors.Is(err, errHasTokens) {
+		return errHasTokens // The slot does not matter.
+	}
+	return err
 }
 
 func (r *restoreRun) runJob(ctx context.Context) (err error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func attemptSalvage(ctx context.Context, c *cluster, options SalvageOptions, dir
 		if err := s.earlier.checkFiles(ctx, c.Progress); err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.getStateTime().Format(time.RFC3339Nano))
+		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, cmp.Or(s.earlier.Until, s.earlier.StartTime).Format(time.RFC3339Nano))
 	}
 	if lines := s.listSplits(); len(lines) > 0 {
 		if fmt.Fprintln(c.Progress, strings.Join(lines, "\n")); !s.AcceptsSplits {

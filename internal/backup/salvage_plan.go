@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,16 +117,14 @@ func (s *salvage) listSplits() (lines []string) {
 			lines = append(lines, fmt.Sprintf("partition %d may have transactions on unlisted keys that partition %d lacks", split.Partition, split.Partner))
 		}
 	}
+	required := s.earlier.findRequiredPositions()
 	for _, survivor := range s.Survivors {
 		if count := s.countMovedSlots(survivor); count > 0 {
 			lines = append(lines, fmt.Sprintf("%d hash slots have left partition %d after the state of %s, and may have transactions that it lacks", count, survivor.Partition, survivor.Node))
 		}
-		if s.earlier != nil && len(survivor.Slots) > 0 && !survivor.CompleteTime.IsZero() && survivor.CompleteTime.Before(s.earlier.getStateTime()) {
+		if len(survivor.Slots) > 0 && survivor.Extent.Complete.IsBefore(required[survivor.Partition]) {
 			lines = append(lines, fmt.Sprintf("the backup of --fill-from is later than partition %d, and may have transactions that it lacks", survivor.Partition))
 		}
 	}
 	return lines
 }
-
-// getStateTime returns the time of the state that a restore of the backup has.
-func (m *Manifest) getStateTime() time.Time { return cmp.Or(m.Until, m.StartTime) }

@@ -3,9 +3,9 @@ package backup
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -53,11 +53,11 @@ func TestSalvageReadsNoWriteThatFollowsItsPlan(t *testing.T) {
 }
 
 func TestSalvageReportsSourcesThatAreLaterThanASurvivor(t *testing.T) {
-	now, firstSlots := time.Now(), slotmap.Table{{Last: 9, Version: 1}}
-	outdated := admin.Survivor{ReplicaName: admin.ReplicaName{Node: "tokyo-0"}, Slots: firstSlots, SlotTable: firstSlots, CompleteTime: now}
+	firstSlots := slotmap.Table{{Last: 9, Version: 1}}
+	outdated := admin.Survivor{ReplicaName: admin.ReplicaName{Node: "tokyo-0"}, Slots: firstSlots, SlotTable: firstSlots}
 	destination := admin.Survivor{ReplicaName: admin.ReplicaName{Partition: 1, Node: "tokyo-1"}, Slots: slotmap.Table{{Last: 2, Owner: 1, Version: 2}}}
 	s := newSalvage(SalvageOptions{}, admin.PinnedSurvivors{Survivors: []admin.Survivor{outdated, destination}})
-	s.earlier = &storedBackup{Manifest: &Manifest{StartTime: now.Add(-time.Hour), Until: now.Add(time.Second)}}
+	s.earlier = &storedBackup{Manifest: &Manifest{Cut: &cut.Cut{Required: cut.Positions{0: {Epoch: 1}}}}}
 	requireEqualLines(t, s.listSplits(), []string{
 		"3 hash slots have left partition 0 after the state of tokyo-0, and may have transactions that it lacks",
 		"the backup of --fill-from is later than partition 0, and may have transactions that it lacks",

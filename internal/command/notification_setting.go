@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -60,13 +61,29 @@ func (x *executor) runGetNotifications(*registry.Instruction) {
 }
 
 func (x *executor) runSetNotifications(i *registry.Instruction) {
-	encoded := feed.EncodeSetting(feed.Setting{Revision: x.loadNotificationSetting().Revision + 1, Flags: string(i.Words[0])})
+	if encoded := x.storeNotificationFlags(string(i.Words[0])); x.failure == nil {
+		x.reply.WriteBulk(encoded)
+	}
+}
+
+// restoreNotificationSetting stores the flags of a backup's valid row as a new revision, which running subscribers receive.
+// It ignores a malformed setting.
+func (x *executor) restoreNotificationSetting(row rowformat.Row) {
+	var token rowformat.TokenRecord
+	rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token)
+	if setting, err := feed.DecodeSetting(token.Reply); err == nil {
+		x.storeNotificationFlags(setting.Flags)
+	}
+}
+
+func (x *executor) storeNotificationFlags(flags string) (encoded []byte) {
+	encoded = feed.EncodeSetting(feed.Setting{Revision: x.loadNotificationSetting().Revision + 1, Flags: flags})
 	if x.failure != nil {
-		return
+		return nil
 	}
 	x.writeTokenRow(rowformat.NewInternalRow(notificationSlot, rowformat.InternalNotifications, encoded, int64(order.ConvertTimestamp(order.MaxTimestamp))))
 	if x.events.buffer != nil {
 		x.events.buffer.AddEvent(feed.Event{Class: feed.ClassSetting, Slot: notificationSlot, Payload: encoded})
 	}
-	x.reply.WriteBulk(encoded)
+	return encoded
 }

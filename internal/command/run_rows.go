@@ -85,6 +85,8 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		row = row.ShiftTimes(rowOffset)
 		if rowformat.IsCollectionKind(row.StorageKey[0]) {
 			x.writeRow(row)
+		} else if mode != RowModeCopy && row.IsNotificationSetting() && x.GetClusterVersion() >= 2 {
+			x.restoreNotificationSetting(row)
 		} else if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)

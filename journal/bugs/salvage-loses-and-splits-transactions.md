@@ -22,6 +22,7 @@ Row L4. **Found by** models that tested the backups and the documented limits. I
 | Option | Why not |
 | --- | --- |
 | The check of a cut, with one position for each partition | It refuses the ordinary case: a partition with a piece that waits for the lost one, and later transactions with a third. The check therefore lists suspended pieces |
+| Compare the time of the `--fill-from` backup with the survivors' | Built first. It refused a cluster without any transaction, and the empty backup that the manual suggests. The manifest now has the positions that its transactions require; an earlier release's has none, and is not compared |
 | Undo or redo the split transactions | The other side's input is lost, and later writes may depend on the result |
 | Let any replica without a clock send inputs | A replica that restarts in a running cluster could reveal a write before it is visible to local reads |
 | Use the wall clock for rule L7 there | No peer has checked it |

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type Log struct {
 	base         cut.Cut
 	file         *os.File
 	byteCount    int64
+	validBytes   int64 // the length of the prefix
 	decompressor *zstd.Decoder
 	frames       map[slotmap.PartitionID][]frameSummary
 }
@@ -64,6 +66,18 @@ func OpenLog(ctx context.Context, directory string, base cut.Cut, progressOutput
 	return l, nil
 }
 
+// RequireLength sets Corruption if the prefix is shorter than syncedBytes, which were durable.
+func (l *Log) RequireLength(syncedBytes int64) {
+	if l.validBytes >= syncedBytes {
+		return
+	}
+	fault := "damaged"
+	if l.byteCount < syncedBytes {
+		fault = "truncated"
+	}
+	l.Corruption = cmp.Or(l.Corruption, fmt.Errorf("%s is %s at byte %d, so the backup covers %v", l.file.Name(), fault, l.validBytes, l.Coverage))
+}
+
 // Close releases the file.
 func (l *Log) Close() {
 	l.decompressor.Close()
@@ -76,8 +90,8 @@ func (l *Log) indexFrames(ctx context.Context, bar *progress.Bar) error {
 		batch, nextOffset, err := l.readFrame(offset)
 		if errors.Is(err, errInvalidFrame) {
 			wasSynced, err := l.wasSynced(offset)
-			if l.Coverage = lines.getCoverage(); wasSynced {
-				l.Corruption = fmt.Errorf("%s is damaged at byte %d, so the backup covers %v", l.file.Name(), offset, l.Coverage)
+			if l.Coverage, l.validBytes = lines.getCoverage(), offset; wasSynced {
+				l.RequireLength(offset + 1)
 			}
 			return err
 		}
@@ -105,6 +119,17 @@ func mergeRequirements(batch *changestream.Batch) (merged []changestream.Require
 		}
 	}
 	return merged
+}
+
+// RaiseToRequirements raises required to the positions of the pieces of the log's transactions.
+func (l *Log) RaiseToRequirements(required cut.Positions) {
+	for _, frames := range l.frames {
+		for _, frame := range frames {
+			for _, piece := range frame.requirements {
+				cut.RaisePosition(required, piece.Partition, piece.Position)
+			}
+		}
+	}
 }
 
 // FindPositions returns the highest positions that include no proposal with an effective time after until, and split no

@@ -31,6 +31,15 @@ type Cut struct {
 	Positions Positions `json:"positions"`
 	// Slots names, for every slot, the partition whose snapshot has its rows.
 	Slots slotmap.Table `json:"slots"`
+	// Required bounds the positions of the pieces of the state's transactions. A node of release 05be01f4 omits it.
+	Required Positions `json:"required,omitempty"`
+}
+
+// RaisePosition raises the element id of positions to at least position.
+func RaisePosition(positions Positions, id slotmap.PartitionID, position order.Position) {
+	if positions[id].IsBefore(position) {
+		positions[id] = position
+	}
 }
 
 // Snapshot describes the rows of one partition at Position.
@@ -65,12 +74,13 @@ func AlignTimestamps(positions Positions) Positions {
 // CheckSnapshots returns the Cut that snapshots form, without its Time. isRetired reports whether a partition had
 // left the cluster before their positions were chosen.
 func CheckSnapshots(snapshots map[slotmap.PartitionID]Snapshot, isRetired func(slotmap.PartitionID) bool) (Cut, error) {
-	checked := Cut{Positions: Positions{}}
+	checked := Cut{Positions: Positions{}, Required: Positions{}}
 	for id, snapshot := range snapshots {
 		for partner, required := range snapshot.RequiredPositions {
 			if actual := snapshots[partner].Position; actual.IsBefore(required) && !isRetired(partner) {
 				return Cut{}, fmt.Errorf("%w: partition %d is at %v, but the transactions of partition %d require %v", ErrInconsistent, partner, actual, id, required)
 			}
+			RaisePosition(checked.Required, partner, required)
 		}
 		checked.Positions[id], checked.Slots = snapshot.Position, checked.Slots.Merge(snapshot.CompleteSlots)
 	}

@@ -15,7 +15,7 @@ const (
 	InternalBatch = "batch:" // makes a row write take effect at most once
 	InternalJob   = "job:"   // holds the progress of a restore or an import
 	InternalPause = "pause"  // excludes the keys of its slot from the sweep
-	// InternalNotifications holds the value of notify-keyspace-events.
+	// InternalNotifications holds the value of notify-keyspace-events, which a backup does have.
 	InternalNotifications = "notifications"
 )
 
@@ -76,11 +76,16 @@ func NewSweepPauseRow(slot uint16, deadlineMilliseconds int64) Row {
 	return NewInternalRow(slot, InternalPause, nil, deadlineMilliseconds)
 }
 
-// IsTransient reports whether the row has meaning only in its own cluster: an internal token, or the
-// watch marker of an absent key.
+// IsNotificationSetting reports whether the row is the internal token InternalNotifications.
+func (r Row) IsNotificationSetting() bool {
+	return IsInternalToken(r.StorageKey) && string(r.StorageKey[SlotPrefixBytes+len(InternalTokenPrefix):]) == InternalNotifications
+}
+
+// IsTransient reports whether the row has meaning only in its own cluster: an internal token of a restore or an
+// import, or the watch marker of an absent key.
 func (r Row) IsTransient() bool {
 	if r.StorageKey[0] == RowRecord {
 		return !r.hasRecordFlag(recordHasValue)
 	}
-	return IsInternalToken(r.StorageKey)
+	return IsInternalToken(r.StorageKey) && !r.IsNotificationSetting()
 }
