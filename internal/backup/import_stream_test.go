@@ -98,7 +98,8 @@ func FuzzStreamLine(f *testing.F) {
 		f.Add(fields)
 	}
 	f.Add(`"last_id":"9-300","entries_added":3,"entries":[{"id":"9-256","fields":["",{"base64":"/w=="}]},{"id":"9-2","fields":["a","b"]}],` +
-		`"groups":[{"name":"g","entries_read":-1,"consumers":[{"name":"b"},{"name":"a","pending":[{"id":"9-2","delivery_count":2},{"id":"1-0"}]}]},{"name":""}]`)
+		`"groups":[{"name":"g","last_id":"9-2","entries_read":-1,"consumers":[{"name":"b","seen_at_ms":0},{"name":"a","seen_at_ms":0,"pending":` +
+		`[{"id":"9-2","delivered_at_ms":0,"delivery_count":2},{"id":"1-0","delivered_at_ms":0,"delivery_count":0}]}]},{"name":"","last_id":"0-0"}]`)
 	f.Fuzz(func(t *testing.T, fields string) {
 		_, _ = collection.MemberList(fields).DecodeStream() // It must not panic.
 		key, err := parseStreamLine(fields)

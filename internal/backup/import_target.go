@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -222,6 +223,9 @@ func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
 	err := scanPartKeys(file, rowformat.Row.IsKey, func(key rowformat.Key, row rowformat.Row) error {
 		return t.checkRow(key, row, received.ClockMilliseconds)
 	})
+	if err == nil && t.isStarted && t.comparison == nil {
+		err = t.listClientHolds(received, file)
+	}
 	if err == nil && t.listsDifferingKeys {
 		err = t.listDifferingKeys(received, file)
 	}
@@ -255,6 +259,33 @@ func (t *targetCheck) checkRow(key rowformat.Key, row rowformat.Row, nowMillisec
 		}
 	}
 	return nil
+}
+
+// listClientHolds lists the source's keys that a part has with a refund that the source does not give them. Their counters
+// must not be replaced. checkRow skips them once the job has started, since it cannot tell them from the source's own holds.
+func (t *targetCheck) listClientHolds(received part, file io.ReaderAt) error {
+	storedRefunds := map[string][]rowformat.Refund{}
+	isSelected := func(row rowformat.Row) bool { return row.HasRefunds() && t.plan.hasKey(row) }
+	err := scanPartKeys(file, isSelected, func(key rowformat.Key, _ rowformat.Row) error {
+		for _, refund := range key.Refunds {
+			refund.Counter = bytes.Clone(refund.Counter)
+			storedRefunds[string(key.Name)] = append(storedRefunds[string(key.Name)], refund)
+		}
+		return nil
+	})
+	if err != nil || len(storedRefunds) == 0 {
+		return err
+	}
+	return t.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key rowformat.Key, _ rowformat.Row) error {
+		for _, stored := range storedRefunds[string(key.Name)] {
+			if !slices.ContainsFunc(key.Refunds, func(own rowformat.Refund) bool {
+				return bytes.Equal(own.Counter, stored.Counter) && own.Amount == stored.Amount
+			}) {
+				return t.addConflict(key.Name, fmt.Errorf("it has a pending refund to %.256q, which the source does not give it", stored.Counter))
+			}
+		}
+		return nil
+	})
 }
 
 // checkStaleKey lists a key that the source lacks if an earlier import had it. isStale means that the import

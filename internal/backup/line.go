@@ -57,8 +57,10 @@ func (i *jsonInteger) UnmarshalJSON(encoded []byte) error {
 	if number, floatErr := strconv.ParseFloat(text, 64); err != nil && floatErr == nil && number == math.Trunc(number) && math.Abs(number) < exactLimit {
 		value, err = int64(number), nil
 	}
-	*i = jsonInteger(value)
-	return err
+	if *i = jsonInteger(value); err != nil {
+		return fmt.Errorf("%.64s is not an integer of 64 bits", encoded)
+	}
+	return nil
 }
 
 // appendKeyChecksum appends a checksum of the key's content, which does not depend on how the JSON is written.

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -10,13 +12,13 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// jsonStream is the field of a jsonLine that has a collection.StreamContent.
+// jsonStream is the field of a jsonLine that has a collection.StreamContent. A pointer is nil for an absent or null field.
 type jsonStream struct {
-	LastID       collection.StreamID `json:"last_id"`
-	MaxDeletedID collection.StreamID `json:"max_deleted_id"`
-	AddedCount   jsonInteger         `json:"entries_added"`
-	Entries      []jsonEntry         `json:"entries"`
-	Groups       []jsonGroup         `json:"groups"`
+	LastID       *collection.StreamID `json:"last_id"`
+	MaxDeletedID collection.StreamID  `json:"max_deleted_id"`
+	AddedCount   jsonInteger          `json:"entries_added"`
+	Entries      []jsonEntry          `json:"entries"`
+	Groups       []jsonGroup          `json:"groups"`
 }
 
 type jsonEntry struct {
@@ -25,23 +27,23 @@ type jsonEntry struct {
 }
 
 type jsonGroup struct {
-	Name      jsonBytes           `json:"name"`
-	LastID    collection.StreamID `json:"last_id"`
-	ReadCount jsonInteger         `json:"entries_read"`
-	Consumers []jsonConsumer      `json:"consumers"`
+	Name      *jsonBytes           `json:"name"`
+	LastID    *collection.StreamID `json:"last_id"`
+	ReadCount *jsonInteger         `json:"entries_read"`
+	Consumers []jsonConsumer       `json:"consumers"`
 }
 
 type jsonConsumer struct {
-	Name       jsonBytes      `json:"name"`
-	SeenTime   jsonInteger    `json:"seen_at_ms"`
-	ActiveTime jsonInteger    `json:"active_at_ms"`
+	Name       *jsonBytes     `json:"name"`
+	SeenTime   *jsonInteger   `json:"seen_at_ms"`
+	ActiveTime *jsonInteger   `json:"active_at_ms"`
 	Pending    []jsonDelivery `json:"pending"`
 }
 
 type jsonDelivery struct {
-	ID    collection.StreamID `json:"id"`
-	Time  jsonInteger         `json:"delivered_at_ms"`
-	Count jsonInteger         `json:"delivery_count"`
+	ID    *collection.StreamID `json:"id"`
+	Time  *jsonInteger         `json:"delivered_at_ms"`
+	Count *jsonInteger         `json:"delivery_count"`
 }
 
 // jsonBytes is a string if it is UTF-8, and otherwise a jsonBase64.
@@ -90,23 +92,55 @@ func appendStream(buffer []byte, members collection.MemberList) []byte {
 		return jsonEntry{e.ID, convertSlice(e.Words, func(word []byte) jsonBytes { return word })}
 	})
 	groups := convertSlice(content.Groups, func(g collection.GroupContent) jsonGroup {
-		return jsonGroup{g.Name, g.LastID, jsonInteger(g.ReadCount), convertSlice(g.Consumers, newJSONConsumer)}
+		return jsonGroup{new(jsonBytes(g.Name)), &g.LastID, new(jsonInteger(g.ReadCount)), convertSlice(g.Consumers, newJSONConsumer)}
 	})
-	encoded, _ := json.Marshal(jsonStream{content.LastID, content.MaxDeletedID, jsonInteger(content.AddedCount), entries, groups}) // Each value has an encoding.
+	encoded, _ := json.Marshal(jsonStream{&content.LastID, content.MaxDeletedID, jsonInteger(content.AddedCount), entries, groups}) // Each value has an encoding.
 	return append(append(buffer, `"type":"stream","stream":`...), encoded...)
 }
 
 func newJSONConsumer(c collection.ConsumerContent) jsonConsumer {
-	return jsonConsumer{c.Name, jsonInteger(c.SeenTime), jsonInteger(c.ActiveTime), convertSlice(c.Pending, func(d collection.Delivery) jsonDelivery {
-		return jsonDelivery{d.ID, jsonInteger(d.Time), jsonInteger(d.Count)}
+	return jsonConsumer{new(jsonBytes(c.Name)), new(jsonInteger(c.SeenTime)), new(jsonInteger(c.ActiveTime)), convertSlice(c.Pending, func(d collection.Delivery) jsonDelivery {
+		return jsonDelivery{&d.ID, new(jsonInteger(d.Time)), new(jsonInteger(d.Count))}
 	})}
 }
 
-func (c jsonConsumer) convertToContent() collection.ConsumerContent {
-	pending := convertSlice(c.Pending, func(d jsonDelivery) collection.Delivery {
-		return collection.Delivery{ID: d.ID, Time: int64(d.Time), Count: int64(d.Count)}
-	})
-	return collection.ConsumerContent{Name: c.Name, SeenTime: int64(c.SeenTime), ActiveTime: int64(c.ActiveTime), Pending: pending}
+// streamConverter records the first required field that is absent or null.
+type streamConverter struct{ err error }
+
+func requireField[T any](c *streamConverter, field *T, description string) (value T) {
+	if field == nil {
+		c.err = cmp.Or(c.err, fmt.Errorf("%s is absent or null", description))
+		return value
+	}
+	return *field
+}
+
+func convertOptionalInteger(field *jsonInteger) int64 {
+	if field == nil {
+		return collection.Unknown
+	}
+	return int64(*field)
+}
+
+func (c *streamConverter) convertGroup(g jsonGroup) collection.GroupContent {
+	return collection.GroupContent{
+		Name: requireField(c, g.Name, `the "name" of a group`), LastID: requireField(c, g.LastID, `the "last_id" of a group`),
+		ReadCount: convertOptionalInteger(g.ReadCount), Consumers: convertSlice(g.Consumers, c.convertConsumer),
+	}
+}
+
+func (c *streamConverter) convertConsumer(consumer jsonConsumer) collection.ConsumerContent {
+	return collection.ConsumerContent{
+		Name: requireField(c, consumer.Name, `the "name" of a consumer`), SeenTime: int64(requireField(c, consumer.SeenTime, `the "seen_at_ms" of a consumer`)),
+		ActiveTime: convertOptionalInteger(consumer.ActiveTime), Pending: convertSlice(consumer.Pending, c.convertDelivery),
+	}
+}
+
+func (c *streamConverter) convertDelivery(d jsonDelivery) collection.Delivery {
+	return collection.Delivery{
+		ID: requireField(c, d.ID, `the "id" of a pending entry`), Time: int64(requireField(c, d.Time, `the "delivered_at_ms" of a pending entry`)),
+		Count: int64(requireField(c, d.Count, `the "delivery_count" of a pending entry`)),
+	}
 }
 
 // parseStream inverts appendStream.
@@ -115,15 +149,14 @@ func (l *jsonLine) parseStream(valueType rowformat.ValueType) (collection.Member
 	if valueType != rowformat.TypeStream || s == nil || l.Members != nil || l.Value != nil || l.ValueBase64 != nil {
 		return nil, errors.New(`a stream needs the type "stream" and the object "stream", and has neither "value" nor "members"`)
 	}
+	converter := new(streamConverter)
 	content := collection.StreamContent{
-		StreamHeader: collection.StreamHeader{LastID: s.LastID, MaxDeletedID: s.MaxDeletedID, AddedCount: int64(s.AddedCount)},
+		StreamHeader: collection.StreamHeader{LastID: requireField(converter, s.LastID, `the "last_id" of the stream`), MaxDeletedID: s.MaxDeletedID, AddedCount: int64(s.AddedCount)},
 		Entries: convertSlice(s.Entries, func(e jsonEntry) collection.StreamEntry {
 			return collection.StreamEntry{ID: e.ID, Words: convertSlice(e.Words, func(word jsonBytes) []byte { return word })}
 		}),
-		Groups: convertSlice(s.Groups, func(g jsonGroup) collection.GroupContent {
-			return collection.GroupContent{Name: g.Name, LastID: g.LastID, ReadCount: int64(g.ReadCount), Consumers: convertSlice(g.Consumers, jsonConsumer.convertToContent)}
-		}),
+		Groups: convertSlice(s.Groups, converter.convertGroup),
 	}
-	err := content.NormalizeContent()
+	err := cmp.Or(content.NormalizeContent(), converter.err)
 	return content.EncodeMembers(), err
 }

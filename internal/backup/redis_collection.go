@@ -101,7 +101,7 @@ var errFieldDeadline = errors.New("a field of this hash has its own expiry, whic
 // checkFieldDeadlines returns errFieldDeadline if HEXPIRE has applied to one of fields, which an import would make permanent.
 func (s *redisServer) checkFieldDeadlines(ctx context.Context, name string, fields []collection.Member) error {
 	database := s.info["Keyspace"][fmt.Sprint("db", s.Options().DB)]
-	if !strings.Contains(database, "subexpiry=") || strings.Contains(database, "subexpiry=0") {
+	if s.lacksFieldDeadlines || strings.Contains(database, "subexpiry=0") || strings.Contains(database, "keys_with_volatile_items=0") { // Redis and Valkey
 		return nil
 	}
 	for batch := range slices.Chunk(fields, redisMemberCount) {
@@ -110,6 +110,9 @@ func (s *redisServer) checkFieldDeadlines(ctx context.Context, name string, fiel
 			names[index] = string(field.Name)
 		}
 		deadlines, err := s.HPExpireTime(ctx, name, names...).Result()
+		if s.lacksFieldDeadlines = redis.HasErrorPrefix(err, "unknown command"); s.lacksFieldDeadlines {
+			return nil
+		}
 		if err != nil || slices.ContainsFunc(deadlines, func(deadline int64) bool { return deadline > 0 }) {
 			return cmp.Or(err, errFieldDeadline)
 		}

@@ -25,6 +25,8 @@ type redisServer struct {
 	*redis.Client
 	// info is the latest reply to INFO, by section and field.
 	info map[string]map[string]string
+	// lacksFieldDeadlines is set once the server has refused HPEXPIRETIME as unknown.
+	lacksFieldDeadlines bool
 }
 
 // useRedisServer calls use with the server at address, and names that address in any error.

@@ -108,6 +108,9 @@ func (d *streamDecoder) decodeEntries(value any) []collection.StreamEntry {
 func (d *streamDecoder) decodeInfo(value any) (content collection.StreamContent) {
 	fields := d.decodeMap(value)
 	content.LastID, content.MaxDeletedID = d.decodeID(fields["last-generated-id"]), d.decodeID(fields["max-deleted-entry-id"])
+	if d.decodeInteger(fields["iids-tracked"], 0) > 0 {
+		d.err = errors.New("it has records of IDMP, without which a repeated XADD would add its entry again; stop its producers, and wait for its idmp-duration")
+	}
 	content.AddedCount = d.decodeInteger(fields["entries-added"], decodeAs[int64](d, fields["length"]))
 	content.Entries, content.Groups = d.decodeEntries(fields["entries"]), convertSlice(decodeAs[[]any](d, fields["groups"]), d.decodeGroup)
 	return content

@@ -18,3 +18,19 @@ func (x *executor) bindPendingRefunds() {
 		}
 	}
 }
+
+// hasPendingRefund agrees with rowformat.Row.OmitEndedRefunds, by which an import checks the cluster. Cluster version 1 also
+// counts a refund whose counter has ended.
+func (x *executor) hasPendingRefund(e *entry) (isPending bool) {
+	if x.GetClusterVersion() < 2 {
+		return len(e.Refunds) > 0
+	}
+	for _, r := range e.Refunds { // One retry declares every counter.
+		if !r.IsBound() {
+			return true
+		}
+		counter := x.loadCounter(r.Counter, 0)
+		isPending = isPending || counter == nil || counter.Incarnation == r.Incarnation && !counter.IsExpired(x.now.earliest)
+	}
+	return isPending
+}

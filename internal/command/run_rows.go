@@ -52,7 +52,7 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		if mode != RowModeCopy && mode != RowModeDeleteEqual {
 			x.adoptPages(e, row)
 		}
-		if mode == RowModeInsert && e.HasValue || mode == RowModeKeepRefunds && len(e.Refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
+		if mode == RowModeInsert && e.HasValue || mode == RowModeKeepRefunds && x.hasPendingRefund(e) || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
 			x.isDifferingKeyKept(e, row, &conditions) {
 			keptCount++
 			continue

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/command/collection"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestResumedImportKeepsCounterOfSeatThatAClientHolds(t *testing.T) {
+	runInParallel(t)
+	c := startCluster(t, 1)
+	c.runCommands([]any{"MSET", "{s}stock", 1, "{s}seat", "free"})
+	path := writeInput(t, `{"key":"{s}stock","value":"1"}`+"\n"+`{"key":"{s}seat","value":"free"}`+"\n")
+	c.cancelBefore(recordedRequest.isChunk, bindImport(path))
+	c.runCommands([]any{"DECR", "{s}stock"}, []any{"SET", "{s}seat", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
+	requireContains(t, c.runExecutable(1, "import", "--input", path, "--overwrite"), "no key was imported", "which the source does not give it")
+	c.expectReply("0", "GET", "{s}stock")
+}
+
+func TestImportReplacesHoldWhoseRefundIsCancelled(t *testing.T) {
+	runInParallel(t)
+	c := startCluster(t, 1)
+	c.runCommands([]any{"SET", "{s}stock", 0}, []any{"SET", "{s}seat", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1}, []any{"DEL", "{s}stock"})
+	c.runExecutable(0, "import", "--overwrite", "--input", writeInput(t, `{"key":"{s}seat","value":"free"}`+"\n"))
+	c.expectReply("free", "GET", "{s}seat")
+}
+
+func TestFieldDeadlinesAreCheckedWhateverInfoCallsThem(t *testing.T) {
+	fields := []collection.Member{{Name: []byte("seat")}}
+	check := func(server *testRedis, keyspace string) error {
+		server.runCommand("HSET", "seats", "seat", "held")
+		server.runCommand("HEXPIRE", "seats", 3600, "FIELDS", 1, "seat")
+		s := &redisServer{Client: server.Client, info: map[string]map[string]string{"Keyspace": {"db0": keyspace}}}
+		return s.checkFieldDeadlines(t.Context(), "seats", fields)
+	}
+	certificates := prepareRedis(t)
+	server := startRedis(t, certificates)
+	for _, keyspace := range []string{"keys=1,subexpiry=1", "keys=1,keys_with_volatile_items=1", "keys=1"} {
+		testutil.RequireError(t, check(server, keyspace), errFieldDeadline.Error())
+	}
+	testutil.RequireNoError(t, check(startRedis(t, certificates, "--rename-command", "HPEXPIRETIME", "OTHER"), "keys=1"))
+}
+
+func TestStreamWithIdempotencyRecordsIsRejected(t *testing.T) {
+	server := startRedis(t, prepareRedis(t))
+	server.runCommand("XADD", "orders", "IDMP", "producer", "order-1", "*", "seat", 12)
+	err := useRedisServer(t.Context(), redis.Options{}, server.Options().Addr, func(s *redisServer) error {
+		_, err := s.receiveStream(t.Context(), "orders", requestStreamInfo(t.Context(), s.Do, "orders", redisMemberCount))
+		return err
+	})
+	testutil.RequireError(t, err, errUnreadableStream.Error()+": it has records of IDMP")
+}
+
+func TestAbsentFieldOfGroupIsUnknownOrRejected(t *testing.T) {
+	parseGroup := func(fields string) (string, error) {
+		key, err := parseStreamLine(`"last_id":"3-0","groups":[{"name":"g",` + fields + "}]")
+		if err != nil {
+			return "", err
+		}
+		return string(appendLine(nil, key)), nil
+	}
+	for _, count := range []string{"", `,"entries_read":null`} {
+		line, err := parseGroup(`"last_id":"3-0","consumers":[{"name":"c","seen_at_ms":1}]` + count)
+		testutil.RequireNoError(t, err)
+		requireContains(t, line, `"entries_read":-1`, `"active_at_ms":-1`)
+	}
+	for fields, expected := range map[string]string{
+		`"last_id":null`:   `the "last_id" of a group is absent or null`,
+		`"entries_read":3`: `the "last_id" of a group is absent or null`,
+		`"last_id":"3-0","consumers":[{"name":"c","seen_at_ms":1,"pending":[{"id":"1-0","delivery_count":1}]}]`: `"delivered_at_ms"`,
+		`"last_id":"3-0","entries_read":"many"`: `"many" is not an integer`,
+	} {
+		_, err := parseGroup(fields)
+		testutil.RequireError(t, err, expected)
+	}
+}
