@@ -3,6 +3,7 @@ package clock
 import "github.com/vurelia/onetrip/internal/consensus/order"
 
 // ReadProtocolAndUnixTime returns Now, and the Unix time of the same instant: the node's wall clock, moved into its interval.
+// unixTime is zero while that is open, since the wall clock may then be wrong by any amount.
 func (m *Monitor) ReadProtocolAndUnixTime() (protocolTime, unixTime order.Timestamp) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -10,10 +11,12 @@ func (m *Monitor) ReadProtocolAndUnixTime() (protocolTime, unixTime order.Timest
 	if protocolTime = now.wall; m.estimator.clock.isSynchronized {
 		protocolTime = m.estimator.clock.readTime(now.monotonic)
 	}
-	interval := m.estimator.readInterval(now)
-	clusterTime := max(interval.WallTime, interval.Earliest)
-	if interval.Latest != 0 {
-		clusterTime = min(clusterTime, interval.Latest)
+	return protocolTime, estimateUnixTime(m.estimator.readInterval(now))
+}
+
+func estimateUnixTime(interval order.Interval) order.Timestamp {
+	if !interval.IsClosed() {
+		return 0
 	}
-	return protocolTime, clusterTime.Add(interval.UnixOffset)
+	return min(max(interval.WallTime, interval.Earliest), interval.Latest).Add(interval.UnixOffset)
 }

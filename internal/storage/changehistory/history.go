@@ -54,7 +54,7 @@ func serializeChange(c *codec.Coder, change *Change, base order.Timestamp) {
 	SerializeRowChange(c, &change.RowChange)
 }
 
-// ClockReading is the protocol clock and the Unix time at one instant.
+// ClockReading is the protocol clock and the Unix time at one instant. Unix is zero while the node cannot tell the time.
 type ClockReading struct{ Protocol, Unix order.Timestamp }
 
 // convertTimestamp returns the Unix time at which the protocol clock read timestamp, and at most that of the reading.
@@ -69,11 +69,12 @@ type Options struct {
 	ReadClock func() ClockReading
 }
 
-// block has the changes of one checkpoint, in execution order. It is immutable.
+// block has the changes of one checkpoint, in execution order. It is immutable once it has a Unix time, and is not read before.
 type block struct {
 	// No change is above checkpoint. No later block has one at or below complete.
 	checkpoint, complete order.Position
 	clock                ClockReading
+	addedAt              time.Time
 	changeCount          int
 	encoded              []byte
 }
@@ -146,7 +147,7 @@ func (h *History) AddCheckpoint(previous, checkpoint, complete order.Position, v
 	h.mutex.Lock()
 	options := h.options
 	h.mutex.Unlock()
-	added, encoder := &block{checkpoint: checkpoint, complete: complete, clock: options.ReadClock()}, codec.NewEncoder(h.spareBuffer[:0])
+	added, encoder := &block{checkpoint: checkpoint, complete: complete, clock: options.ReadClock(), addedAt: time.Now()}, codec.NewEncoder(h.spareBuffer[:0])
 	visitChanges(func(change *Change) {
 		serializeChange(encoder, change, added.clock.Protocol)
 		added.changeCount++
@@ -161,6 +162,9 @@ func (h *History) AddCheckpoint(previous, checkpoint, complete order.Position, v
 	}
 	if len(h.blocks) == 0 {
 		h.start = previous
+	}
+	for index := len(h.blocks) - 1; added.clock.Unix != 0 && index >= 0 && h.blocks[index].clock.Unix == 0; index-- {
+		h.blocks[index].clock.Unix = added.clock.Unix.Add(h.blocks[index].addedAt.Sub(added.addedAt)) // That is a monotonic duration.
 	}
 	for h.blocks, h.byteCount = append(h.blocks, added), h.byteCount+added.countBytes(); h.byteCount > options.MaxBytes; {
 		h.start, h.byteCount = h.blocks[0].checkpoint, h.byteCount-h.blocks[0].countBytes()
@@ -186,7 +190,7 @@ func (h *History) selectBlocks(after order.Position, targetBytes int) ([]*block,
 	}
 	first, _ := slices.BinarySearchFunc(h.blocks, after.GetNext(), func(b *block, position order.Position) int { return b.checkpoint.Compare(position) })
 	end, byteCount := first, 0
-	for index := first; index < len(h.blocks) && (end == first || byteCount < targetBytes); index++ {
+	for index := first; index < len(h.blocks) && h.blocks[index].clock.Unix != 0 && (end == first || byteCount < targetBytes); index++ {
 		if byteCount += len(h.blocks[index].encoded); after.IsBefore(h.blocks[index].complete) {
 			end = index + 1
 		}
