@@ -85,7 +85,7 @@ func (r *Reporter) CheckReadiness() error {
 		IsMember: own != nil && !own.IsLeaving && v.Membership.Version > 0, IsDraining: v.IsDraining, HasServingRoute: r.node.HasServingRoute(),
 	}
 	for id := range v.Partitions {
-		if described, status := r.describeReplica(v, id); !v.IsJoining(id) && (!described.IsServing || status.Configuration.IsRestoreUnknown()) {
+		if described, status := r.describeReplica(v, id); !v.IsJoining(id) && (!described.IsServing || describeRestore(status.Configuration) != "") {
 			readiness.StoppedPartitions = append(readiness.StoppedPartitions, int(id))
 		}
 	}

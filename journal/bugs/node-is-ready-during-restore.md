@@ -1,0 +1,11 @@
+# A node was ready during a restore
+
+Row R1, script `node_is_ready_during_restore`. **Found by** a model that tested the reports.
+
+**Symptom.** `/readyz` returned 200 while every command was refused for an unfinished restore.
+
+**Cause.** The check covered a restore phase that is unknown after an upgrade, but not one that is known.
+
+**Fix.** It uses the same test as the health report. A load balancer in front of the admin addresses must not depend on `/readyz` during a restore.
+
+**Test.** `nodesim.TestNodeIsNotReadyDuringARestore`.
