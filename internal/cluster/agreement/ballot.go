@@ -145,7 +145,7 @@ func (r *BallotRun) CheckQuorum(quorum knowledge.Quorum) error {
 		return fmt.Errorf("--trust-disks does not cover %q, whose data comes from a copy or is still being opened; start another node: %w",
 			r.View.Cluster.GetSiteNames(r.copiedSites), r.newQuorumError())
 	}
-	return fmt.Errorf("a lost vote at %q cannot be ruled out; start another node, or replace it with --trust-disks: %w",
+	return fmt.Errorf("a lost vote at %q cannot be ruled out; start another node, or use --trust-disks to replace it or to resume a stopped move: %w",
 		r.View.Cluster.GetSiteNames(quorum.Sites&^quorum.Verified), r.newQuorumError())
 }
 

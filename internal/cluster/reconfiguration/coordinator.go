@@ -173,6 +173,11 @@ func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
 	})
 }
 
+// hasStoppedReplica reports whether a move has stopped a replica. Its partition may need it for a majority, and only further steps start it.
+func (r *stepRun) hasStoppedReplica() bool {
+	return slices.ContainsFunc(r.View.Membership.Partitions, func(p membership.Partition) bool { return p.IsStopped(p.MovingSite) })
+}
+
 func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(r.Failures)), func(name string) bool { return target.FindNode(name) != nil })
 }
@@ -183,7 +188,7 @@ func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequ
 		return clockstep.ErrPending
 	}
 	quorum := r.ReadAcceptors(ctx)
-	r.AreDisksTrusted, r.AbandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)
+	r.AreDisksTrusted, r.AbandonedNodes = request.AreDisksTrusted && (r.isReplacingAcceptor(&request.Target) || r.hasStoppedReplica()), r.listAbandonedNodes(&request.Target)
 	if err := r.CheckQuorum(quorum); err != nil {
 		return err
 	}
