@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,7 @@ type cluster struct {
 	clockRequestTime, clockResponseTime time.Time
 	// failoverCount selects the current node among target.AdminAddresses.
 	failoverCount atomic.Int64
+	addressMutex  sync.Mutex // guards target.AdminAddresses
 }
 
 // connectCluster binds all later requests to the bootstrap of the node in options, or to that of the first
@@ -112,9 +114,31 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 func (c *cluster) getCurrentClient() (client admin.Client, failoverCount int64) {
+	c.addressMutex.Lock()
+	defer c.addressMutex.Unlock()
 	client, failoverCount = c.Client, c.failoverCount.Load()
 	client.Address = c.target.AdminAddresses[int(failoverCount)%len(c.target.AdminAddresses)]
 	return client, failoverCount
+}
+
+// refreshAddresses replaces the nodes for a failover by the present members. The current node and that of the options stay.
+func (c *cluster) refreshAddresses(ctx context.Context) error {
+	target, err := queryCluster(ctx, c, admin.Client.GetDataTarget)
+	if err != nil {
+		return err
+	}
+	c.addressMutex.Lock()
+	defer c.addressMutex.Unlock()
+	failoverCount, addresses := int(c.failoverCount.Load()), target.AdminAddresses
+	current := c.target.AdminAddresses[failoverCount%len(c.target.AdminAddresses)]
+	for _, kept := range []string{c.Client.Address, current} {
+		if !slices.Contains(addresses, kept) {
+			addresses = append(addresses, kept)
+		}
+	}
+	first := (slices.Index(addresses, current) + len(addresses) - failoverCount%len(addresses)) % len(addresses)
+	c.target.AdminAddresses = slices.Concat(addresses[first:], addresses[:first])
+	return nil
 }
 
 // isRefusal reports whether every node would answer a request with err.

@@ -97,7 +97,22 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 			f.cancel(f.followPartition(admin.ChangeRead{Partition: id, After: d.cut.Positions[id], Slots: d.cut.Slots}))
 		})
 	}
+	f.streams.Go(func() { f.cancel(f.followMembers()) })
 	return f, nil
+}
+
+// followMembers keeps the addresses current while nodes are replaced. It fails once no node has answered for so long that
+// every replica has dropped its changes.
+func (f *follower) followMembers() error {
+	for failureTime := (time.Time{}); timer.SleepFor(f.ctx, changeLeaseInterval) == nil; {
+		attemptTime := time.Now()
+		if err := f.cluster.refreshAddresses(f.ctx); err == nil {
+			failureTime = time.Time{}
+		} else if failureTime = cmp.Or(failureTime, attemptTime); time.Since(failureTime) > admin.CutLeaseDuration {
+			return fmt.Errorf("no node of the cluster has answered for %v: %w", admin.CutLeaseDuration, err)
+		}
+	}
+	return nil
 }
 
 func (f *follower) closeLog() {
@@ -161,7 +176,7 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 	return nil
 }
 
-// followPartition returns only if the partition's changes cannot be continued. It waits for an unavailable cluster without a timeout.
+// followPartition returns only if the partition's changes cannot be continued. It waits for an unavailable partition without a timeout.
 func (f *follower) followPartition(read admin.ChangeRead) error {
 	c := f.cluster
 	var lostTime time.Time
