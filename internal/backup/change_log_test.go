@@ -49,20 +49,23 @@ func TestBackupWithIncompleteChangeLogIsRefused(t *testing.T) {
 
 func TestRestoreAppliesNotificationSettingToRunningSubscriber(t *testing.T) {
 	runInParallel(t)
-	source, directory := startCluster(t, 1), t.TempDir()
+	source := startCluster(t, 1)
+	source.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "Kh"})
+	follower := startFollowerProcess(source)
 	source.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "K$"})
-	source.runExecutable(0, "backup", "--output", directory)
+	testutil.RequireNoError(t, follower.Process.Signal(syscall.SIGINT))
+	follower.waitForExit(0)
 	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
-	for range 2 { // The target's revision is then above the backup's.
+	for range 3 { // The target's revision is then above the backup's.
 		target.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "Kg"})
 	}
 	subscriber := target.connectClient().Subscribe(t.Context(), "__keyspace@0__:seat")
 	defer func() { _ = subscriber.Close() }()
 	_, err := subscriber.Receive(t.Context())
 	testutil.RequireNoError(t, err)
-	target.runExecutable(0, "restore", "--input", directory)
+	target.runExecutable(0, "restore", "--input", follower.directory)
 	target.runCommands([]any{"SET", "seat", "sold"})
 	if _, err := subscriber.ReceiveTimeout(t.Context(), 10*time.Second); err != nil {
 		t.Fatalf("the subscriber got no event of the restored setting: %v", err)

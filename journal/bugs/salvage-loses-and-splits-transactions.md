@@ -13,7 +13,7 @@ Row L4. **Found by** models that tested the backups and the documented limits. I
 ## The same mistakes elsewhere
 
 - Without a majority the stable position stands still, so no checkpoint follows the late result of a suspended proposal. A site whose nodes were started over a second apart thus lost its last transactions even without local reads.
-  A salvage now reads the last checkpoint together with those results from the journal.
+  A salvage now reads the last checkpoint together with those results from the journal. A first version looked for them at their own positions, and the script showed that the journal has them just above the checkpoint.
 - Each of the 64 segments read a new snapshot, so a running client's transaction could be split even within one partition. The snapshots are now pinned. If a survivor restarts, the salvage starts again.
 - An outdated survivor can still own slots that the salvage takes from their next owner, and the backup of `--fill-from` can be later than a survivor. Both count as possible splits.
 
@@ -37,5 +37,5 @@ The writes behind a piece whose partner's input is lost stay lost, also in an in
 
 The first two scripts also split a transaction, and require the status 0. They pass with `--split-transactions`.
 
-**Tests.** `nodesim.TestSalvageRefusesSplitTransactionsAndPrefersReplicaWithoutSuspension`, `TestSalvageTimePrecedesSuspendedWrites` and `TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint`;
-`replica.TestRuleX23FindsExactlyTheTransactionsThatAPartnerLacks`; `backup.TestSalvageFillsInTheLastStateOfAFollowingBackup`, `TestSalvageReadsNoWriteThatFollowsItsPlan` and `TestSalvageReportsSourcesThatAreLaterThanASurvivor`.
+**Tests.** `nodesim.TestSalvageRefusesSplitTransactionsAndNamesTheirKeys`, `TestSalvageTimePrecedesSuspendedWrites` and `TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint`;
+`dataserver.TestSurvivorIsRankedBeforeItsFirstSuspendedProposal`; `replica.TestRuleX23FindsExactlyTheTransactionsThatAPartnerLacks`; `backup.TestSalvageFillsInTheLastStateOfAFollowingBackup`, `TestSalvageReadsNoWriteThatFollowsItsPlan` and `TestSalvageReportsSourcesThatAreLaterThanASurvivor`.

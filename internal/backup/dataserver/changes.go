@@ -120,7 +120,7 @@ func groupChanges(changes []changehistory.Change) (proposals []changestream.Prop
 	rows := make([]changehistory.RowChange, 0, len(changes))
 	for index := range changes {
 		change := &changes[index]
-		if change.StorageKey[0] == rowformat.RowMarker || rowformat.IsInternalToken(change.StorageKey) {
+		if change.StorageKey[0] == rowformat.RowMarker || rowformat.IsInternalToken(change.StorageKey) && !change.IsNotificationSetting() {
 			continue
 		}
 		if len(proposals) == 0 || proposals[len(proposals)-1].Position != change.Position {

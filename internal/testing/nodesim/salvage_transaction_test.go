@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -43,6 +44,9 @@ func (p procedure) runSalvage(m *Machine, acceptsSplits bool) (directory, output
 func (p procedure) restoreCounters(directory string) (counts [2]int) {
 	p.t.Helper()
 	m := p.Sites[0][0]
+	for _, stopped := range slices.DeleteFunc(p.ListMachines(), (*Machine).IsRunning) {
+		stopped.Start() // Wipe needs a process.
+	}
 	restartEmpty(p.ListMachines()...)
 	p.waitForSuccess(func(ctx context.Context) error { return m.GetAdminClient().InitializeForRestore(ctx) })
 	_, err := backup.RestoreBackup(p.t.Context(), backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: p.t.Output()}, directory)
@@ -65,7 +69,7 @@ func (p procedure) stopSite(site int) {
 	}
 }
 
-func TestSalvageRefusesSplitTransactionsAndPrefersReplicaWithoutSuspension(t *testing.T) {
+func TestSalvageRefusesSplitTransactionsAndNamesTheirKeys(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		p.stopSite(2)
@@ -76,19 +80,11 @@ func TestSalvageRefusesSplitTransactionsAndPrefersReplicaWithoutSuspension(t *te
 		for _, m := range p.Sites[2] {
 			m.Start()
 		}
-		client, suspendedSite := p.Sites[2][0].GetAdminClient(), p.Sites[2][0]
 		time.Sleep(3 * time.Second)
-		for range 10 {
-			survivors, err := client.FindSurvivors(t.Context())
-			if testutil.RequireNoError(t, err); survivors[0].Extent.SuspendedCount > 0 {
-				t.Fatalf("the survivor is %+v; expected one without suspended proposals", survivors[0])
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		_, output, err := p.runSalvage(suspendedSite, false)
+		_, output, err := p.runSalvage(p.Sites[2][0], false)
 		p.requireError(err, "--split-transactions")
 		p.requireError(errors.New(output), fmt.Sprintf("partition 0 has 3 transactions that partition 1 may lack, on these keys:\n  %q\n", counterKeys[0]))
-		directory, _, err := p.runSalvage(suspendedSite, true)
+		directory, _, err := p.runSalvage(p.Sites[2][0], true)
 		if testutil.RequireNoError(t, err); p.restoreCounters(directory) != [2]int{4, 0} {
 			t.Error("the salvage does not have exactly the writes of the intact partition")
 		}
@@ -137,10 +133,8 @@ func TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint(t *testing.T) {
 				for _, m := range p.ListMachines() {
 					m.Kill()
 				}
-				for _, m := range p.Sites[2] {
-					m.Start()
-					time.Sleep(settlingDuration)
-				}
+				p.startAndSettle(p.Sites[2][0])
+				p.startAndSettle(p.Sites[2][1])
 				directory, _, err := p.runSalvage(p.Sites[2][0], false)
 				testutil.RequireNoError(t, err)
 				if counts := p.restoreCounters(directory); counts != [2]int{transactionCount, transactionCount} {
