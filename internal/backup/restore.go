@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -121,7 +119,7 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 			return cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
 		}
 		if !r.initialPhase.IsRestoring() {
-			if err := c.checkNoTokens(ctx); err != nil {
+			if err := r.checkNoOtherTokens(ctx); err != nil {
 				return err
 			}
 		}
@@ -134,27 +132,6 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 		r.job, r.isResumed = j, true
 	}
 	return nil
-}
-
-var errHasTokens = errors.New("the cluster is not empty: it has the tokens of earlier writes, which would resolve as committed although the backup may lack them; restore into a new cluster")
-
-// checkNoTokens returns errHasTokens if the cluster has a client's token.
-func (c *cluster) checkNoTokens(ctx context.Context) error {
-	d := download{cluster: c, createFile: createTemporaryFile, openStream: readFromCluster, bar: progress.StartBar(io.Discard, "check", 0, "keys")}
-	d.usePart = func(_ part, file *os.File) error {
-		_, err := scanPart(file, func(row rowformat.Row) error {
-			if kind := row.StorageKey[0]; (kind == rowformat.RowToken || kind == rowformat.RowCompactToken) && !rowformat.IsInternalToken(row.StorageKey) {
-				return errHasTokens
-			}
-			return nil
-		})
-		return err
-	}
-	err := d.readSegments(ctx)
-	if d.bar.Finish(err); errors.Is(err, errHasTokens) {
-		return errHasTokens // The slot does not matter.
-	}
-	return err
 }
 
 func (r *restoreRun) runJob(ctx context.Context) (err error) {

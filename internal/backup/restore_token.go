@@ -1,0 +1,50 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
+
+var errHasTokens = errors.New("the cluster is not empty: it has the tokens of earlier writes that the backup lacks, which would resolve as committed; restore into a new cluster")
+
+// checkNoOtherTokens returns errHasTokens if the cluster has a client's token that the restore would not replace.
+func (r *restoreRun) checkNoOtherTokens(ctx context.Context) error {
+	d := download{
+		cluster: r.cluster, createFile: createTemporaryFile, openStream: readFromCluster, usePart: r.compareTokens,
+		bar: progress.StartBar(io.Discard, "check", 0, "keys"),
+	}
+	err := d.readSegments(ctx)
+	if d.bar.Finish(err); errors.Is(err, errHasTokens) {
+		return errHasTokens // The slot does not matter.
+	}
+	return err
+}
+
+func (r *restoreRun) compareTokens(received part, file *os.File) error {
+	otherTokens := map[string]bool{}
+	_, err := scanPart(file, visitClientTokens(func(tokenKey string) { otherTokens[tokenKey] = true }))
+	for _, listed := range r.Files {
+		if err == nil && len(otherTokens) > 0 && listed.FirstSlot <= received.LastSlot && listed.LastSlot >= received.FirstSlot {
+			err = r.scanFile(listed, visitClientTokens(func(tokenKey string) { delete(otherTokens, tokenKey) }))
+		}
+	}
+	if err == nil && len(otherTokens) > 0 {
+		return errHasTokens
+	}
+	return err
+}
+
+// visitClientTokens returns a visitor of rows that calls visit with the same key for both kinds of a token's row.
+func visitClientTokens(visit func(tokenKey string)) func(rowformat.Row) error {
+	return func(row rowformat.Row) error {
+		if kind := row.StorageKey[0]; (kind == rowformat.RowToken || kind == rowformat.RowCompactToken) && !rowformat.IsInternalToken(row.StorageKey) {
+			visit(string(rowformat.ConvertToTokenKey(row.StorageKey)))
+		}
+		return nil
+	}
+}
