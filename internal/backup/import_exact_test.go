@@ -3,8 +3,6 @@ package backup
 import (
 	"testing"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -47,7 +45,7 @@ func TestFieldDeadlinesAreCheckedWhateverInfoCallsThem(t *testing.T) {
 func TestStreamWithIdempotencyRecordsIsRejected(t *testing.T) {
 	server := startRedis(t, prepareRedis(t))
 	server.runCommand("XADD", "orders", "IDMP", "producer", "order-1", "*", "seat", 12)
-	err := useRedisServer(t.Context(), redis.Options{}, server.Options().Addr, func(s *redisServer) error {
+	err := useRedisServer(t.Context(), *server.Options(), server.Options().Addr, func(s *redisServer) error {
 		_, err := s.receiveStream(t.Context(), "orders", requestStreamInfo(t.Context(), s.Do, "orders", redisMemberCount))
 		return err
 	})

@@ -67,6 +67,7 @@ func TestSalvageDoesNotPrintProtocolTimeAsTrueTime(t *testing.T) {
 	for version, expected := range map[int]string{0: refusal, 1: refusal, admin.DataAPIVersion: "tokyo-0 is complete up to an unknown time"} {
 		responses := map[string]any{"/data/survivors": admin.PinnedSurvivors{Survivors: survivors}, "/data/target": admin.DataTarget{Version: version, Bootstrap: "1"}}
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			request.Header.Del("Content-Length")
 			maps.Copy(writer.Header(), request.Header)                      // A node repeats the bootstrap.
 			_ = json.NewEncoder(writer).Encode(responses[request.URL.Path]) // SalvageBackup reports a failure.
 		}))
