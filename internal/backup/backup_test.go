@@ -208,8 +208,8 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 		{manifestName, "the backup did not finish", nil},
 		{manifestName, "is damaged", func(content []byte) []byte { return content[:len(content)/2] }},
 		{manifestName, "checksum does not match", func(content []byte) []byte { return bytes.Replace(content, []byte(": 500"), []byte(": 499"), 1) }},
-		{manifestName, "has version 5", func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"version": 4`), []byte(`"version": 5`), 1)
+		{manifestName, "has version 6", func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`"version": 5`), []byte(`"version": 6`), 1)
 		}},
 		{partName, "no such file", nil},
 		{partName, "the manifest lists", func(content []byte) []byte { return content[1:] }},

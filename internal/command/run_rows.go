@@ -83,11 +83,12 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 	x.commitEntries()
 	for row := range iterateRows(i, false) {
 		row = row.ShiftTimes(rowOffset)
-		if rowformat.IsCollectionKind(row.StorageKey[0]) {
+		switch {
+		case rowformat.IsCollectionKind(row.StorageKey[0]):
 			x.writeRow(row)
-		} else if mode != RowModeCopy && row.IsNotificationSetting() && x.GetClusterVersion() >= 2 {
+		case mode != RowModeCopy && row.IsNotificationSetting() && x.GetClusterVersion() >= 2:
 			x.restoreNotificationSetting(row)
-		} else if mode == RowModeCopy || !x.isBehindHorizon(row) {
+		case mode == RowModeCopy || !x.isBehindHorizon(row):
 			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)

@@ -6,6 +6,6 @@ Row R1, script `node_is_ready_during_restore`. **Found by** a model that tested 
 
 **Cause.** The check covered a restore phase that is unknown after an upgrade, but not one that is known.
 
-**Fix.** It uses the same test as the health report. A load balancer in front of the admin addresses must not depend on `/readyz` during a restore.
+**Fix.** It fails with a cause of its own, which `onetrip local` accepts at its start, since the restore could otherwise not be resumed there. A load balancer in front of the admin addresses must not depend on `/readyz` during a restore.
 
 **Test.** `nodesim.TestNodeIsNotReadyDuringARestore`.

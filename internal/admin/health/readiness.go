@@ -15,7 +15,12 @@ type Readiness struct {
 	StoppedPartitions []int
 	// HasServingRoute is set if the node has a route to a serving replica.
 	HasServingRoute bool
+	// IsRestoring is set if a replica on the node refuses clients for a restore.
+	IsRestoring bool
 }
+
+// ErrRestoring is the result of CheckReadiness for a node that is otherwise ready.
+var ErrRestoring = errors.New("clients are refused until the restore has finished")
 
 // CheckReadiness returns why the node is not ready, or nil. /readyz needs no login, so the error names no site or node.
 func CheckReadiness(r Readiness) error {
@@ -28,6 +33,8 @@ func CheckReadiness(r Readiness) error {
 		return fmt.Errorf("partition %d of this node is not serving", slices.Min(r.StoppedPartitions))
 	case !r.HasServingRoute:
 		return errors.New("this node reaches no serving replica")
+	case r.IsRestoring:
+		return ErrRestoring
 	}
 	return nil
 }

@@ -85,9 +85,11 @@ func (r *Reporter) CheckReadiness() error {
 		IsMember: own != nil && !own.IsLeaving && v.Membership.Version > 0, IsDraining: v.IsDraining, HasServingRoute: r.node.HasServingRoute(),
 	}
 	for id := range v.Partitions {
-		if described, status := r.describeReplica(v, id); !v.IsJoining(id) && (!described.IsServing || describeRestore(status.Configuration) != "") {
+		described, status := r.describeReplica(v, id)
+		if !v.IsJoining(id) && (!described.IsServing || status.Configuration.IsRestoreUnknown()) {
 			readiness.StoppedPartitions = append(readiness.StoppedPartitions, int(id))
 		}
+		readiness.IsRestoring = readiness.IsRestoring || described.IsRestoring
 	}
 	return health.CheckReadiness(readiness)
 }

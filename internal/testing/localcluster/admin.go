@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -27,10 +29,18 @@ type adminRequest struct {
 
 var (
 	healthRequest    = adminRequest{"GET /healthz", admin.Client.CheckHealth}
-	readinessRequest = adminRequest{"GET /readyz", admin.Client.CheckReadiness}
+	readinessRequest = adminRequest{"GET /readyz", checkReadinessUnlessRestoring}
 	initRequest      = adminRequest{"POST /init", admin.Client.Initialize}
 	reloadRequest    = adminRequest{"POST /faults/reload", admin.Client.ReloadFaults}
 )
+
+// checkReadinessUnlessRestoring lets a cluster with an unfinished restore start, so that the restore can be resumed.
+func checkReadinessUnlessRestoring(client admin.Client, ctx context.Context) error {
+	if err := client.CheckReadiness(ctx); err != nil && !strings.Contains(err.Error(), health.ErrRestoring.Error()) {
+		return err
+	}
+	return nil
+}
 
 func newSchemeRequest(name string) adminRequest {
 	return adminRequest{"POST /scheme", func(client admin.Client, ctx context.Context) error { return client.SetScheme(ctx, name) }}

@@ -59,7 +59,7 @@ func TestNodeIsNotReadyDuringARestore(t *testing.T) {
 		_, err := client.RaiseRestorePhase(t.Context(), 1)
 		testutil.RequireNoError(t, err)
 		time.Sleep(settlingDuration)
-		p.requireError(client.CheckReadiness(t.Context()), "is not serving")
+		p.requireError(client.CheckReadiness(t.Context()), "until the restore has finished")
 		_, err = client.RaiseRestorePhase(t.Context(), 2)
 		testutil.RequireNoError(t, err)
 		p.waitForSuccess(client.CheckReadiness)
