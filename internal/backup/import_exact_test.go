@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"io"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command/collection"
@@ -12,7 +14,10 @@ func TestResumedImportKeepsCounterOfSeatThatAClientHolds(t *testing.T) {
 	c := startCluster(t, 1)
 	c.runCommands([]any{"MSET", "{s}stock", 1, "{s}seat", "free"})
 	path := writeInput(t, `{"key":"{s}stock","value":"1"}`+"\n"+`{"key":"{s}seat","value":"free"}`+"\n")
-	c.cancelBefore(recordedRequest.isChunk, bindImport(path))
+	c.cancelBefore(recordedRequest.isChunk, func(ctx context.Context, options Options) error {
+		_, err := importFileWithOptions(ctx, ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, path)
+		return err
+	})
 	c.runCommands([]any{"DECR", "{s}stock"}, []any{"SET", "{s}seat", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
 	requireContains(t, c.runExecutable(1, "import", "--input", path, "--overwrite"), "no key was imported", "which the source does not give it")
 	c.expectReply("0", "GET", "{s}stock")
