@@ -134,6 +134,8 @@ func (x *executor) ChargeBytes(byteCount int) error {
 	return nil
 }
 
+func (x *executor) GetRemainingBytes() int { return maxCopiedBytes - x.copiedBytes }
+
 func (x *executor) GetRandomSeed() uint64 {
 	if x.isReading {
 		return rand.Uint64()

@@ -25,6 +25,8 @@ type Collections interface {
 	SaveCollection(name []byte) error
 	// ChargeBytes counts work that loads no page toward the transaction's limit, and fails above that limit.
 	ChargeBytes(byteCount int) error
+	// GetRemainingBytes returns the work that the transaction's limit still allows.
+	GetRemainingBytes() int
 	// GetRandomSeed returns another number at each call. In a proposal, that is the same at every replica.
 	GetRandomSeed() uint64
 	// GetUnixTime returns a lower bound of the present in milliseconds since 1970. In a proposal, that is the same at

@@ -1,9 +1,14 @@
 package stream
 
 import (
+	"cmp"
+	"errors"
+
 	"github.com/vurelia/onetrip/internal/command/collection"
+	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The streams of one read share these bounds, so that a consumer with a long backlog gets a prefix instead of an error.
@@ -11,6 +16,10 @@ import (
 const (
 	maxReadEntryCount = 10_000
 	maxReadBytes      = 2 << 20
+	// Each stream's last entry can exceed its share. So from cluster version 2 on, a read also stops at maxTotalReadBytes,
+	// which leaves room in the reply for the longest entry and for the IDs, and once only reservedWorkBytes remain.
+	maxTotalReadBytes = registry.MaxReplyBytes - rowformat.MaxValueBytes - 256<<10
+	reservedWorkBytes = 5 << 20
 )
 
 // pendingCostBytes is the charge for storing or removing a pending entry, which is in two tables.
@@ -67,18 +76,21 @@ func (c *call) openCursor(request *ReadRequest, index int) (position cursor, err
 }
 
 // visitCursors visits each stream of request, and saves it before it opens the next, which may have the same key.
-func visitCursors(tx registry.Transaction, request *ReadRequest, visit func(*call, cursor)) error {
+// It continues after a missing page, so that one round of a transaction across partitions requests those of all streams.
+func visitCursors(tx registry.Transaction, request *ReadRequest, visit func(*call, cursor)) (pageErr error) {
 	for index := range request.Keys {
 		c := &call{tx: tx, reply: tx.GetReply()}
 		position, err := c.openCursor(request, index)
 		if err == nil && c.chargeBytes(len(request.GroupName)+len(request.consumerName)) {
 			visit(c, position)
 		}
-		if err = c.finishCall(err); err != nil {
-			return err
+		if err = c.finishCall(err); errors.Is(err, btree.ErrCorrupt) && tx.GetClusterVersion() >= 2 {
+			pageErr = cmp.Or(pageErr, err)
+		} else if err != nil {
+			return cmp.Or(pageErr, err)
 		}
 	}
-	return nil
+	return pageErr
 }
 
 // runBacklog replies for each stream with the ID that its argument resolves to, and the number of entries after that.
@@ -98,9 +110,14 @@ func runRead(tx registry.Transaction, request *ReadRequest) error {
 		}
 	}
 	reply := tx.GetReply()
-	startOffset, streamCount := len(reply.Buffer), 0
+	startOffset, startBytes, streamCount := len(reply.Buffer), reply.BulkBytes, 0
 	err := visitCursors(tx, request, func(c *call, position cursor) {
-		if c.readStream(request, position) {
+		if tx.GetClusterVersion() >= 2 {
+			position.maxBytes = min(position.maxBytes, maxTotalReadBytes-(reply.BulkBytes-startBytes))
+		}
+		// The reply omits the other streams, since an empty list would mean that a history has ended.
+		isFull := position.maxBytes <= 0 || streamCount > 0 && c.isNearWorkLimit()
+		if !isFull && c.readStream(request, position) {
 			streamCount++
 		}
 	})
@@ -110,6 +127,10 @@ func runRead(tx registry.Transaction, request *ReadRequest) error {
 		reply.InsertNestedMapHeader(startOffset, streamCount)
 	}
 	return err
+}
+
+func (c *call) isNearWorkLimit() bool {
+	return c.tx.GetClusterVersion() >= 2 && c.tx.GetRemainingBytes() < reservedWorkBytes
 }
 
 // readStream reports whether it has written the stream's key and entries.
@@ -184,7 +205,7 @@ func (c *call) redeliverPending(position cursor, consumer *collection.Consumer, 
 		if byteCount, isFound := c.stream.GetEntryLength(ids[index]); isFound {
 			pending, _ := c.stream.FindPending(position.group, ids[index])
 			c.putPending(position.group, consumer, ids[index], c.tx.GetUnixTime(), incrementCount(pending.DeliveryCount))
-			if remainingBytes -= byteCount; remainingBytes <= 0 {
+			if remainingBytes -= byteCount; remainingBytes <= 0 || c.isNearWorkLimit() {
 				ids = ids[:index+1]
 			}
 		}
