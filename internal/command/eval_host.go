@@ -119,7 +119,7 @@ func (x *executor) runScript(cached *cachedScript, compiled *script.Script, keys
 	total := &x.scripts.usage
 	seed := uint64(x.position.Timestamp)
 	if x.isReading {
-		seed = uint64(x.now.earliest)
+		seed = x.GetRandomSeed()
 	}
 	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),

@@ -24,5 +24,9 @@ var errPendingStep = errors.New("ERR " + pendingStepCause)
 func (x *executor) runTime(*registry.Instruction) {
 	width := x.now.latest - x.now.earliest
 	x.hasUnknownTime = x.hasUnknownTime || x.now.hasPendingStep || x.now.latest == 0 || width > maxReportedTimeError
-	x.reply.WriteEncoded(connection.EncodeTime(time.UnixMilli(int64(x.now.earliest + x.now.unixOffset))))
+	now := time.UnixMilli(int64(x.now.earliest + x.now.unixOffset))
+	if !x.isReading && x.GetClusterVersion() >= 2 { // Scripts use the result as a unique name. A read has no position.
+		now = now.Add(time.Duration(x.position.Timestamp) % time.Millisecond)
+	}
+	x.reply.WriteEncoded(connection.EncodeTime(now))
 }

@@ -25,7 +25,7 @@ var Family = registry.Family{Commands: []*registry.Spec{
 	registry.NewSpec("hgetall", 2, "readonly", registry.OneKey, projection{hasFields: true, hasValues: true}.runListing).MarkValueReply(),
 	registry.NewSpec("hkeys", 2, "readonly", registry.OneKey, projection{hasFields: true}.runListing).MarkValueReply(),
 	registry.NewSpec("hvals", 2, "readonly", registry.OneKey, projection{hasValues: true}.runListing).MarkValueReply(),
-	registry.NewSpec("hrandfield", -2, "readonly", registry.OneKey, runRandomField).MarkValueReply(),
+	registry.NewSpec("hrandfield", -2, "readonly", registry.OneKey, runRandomField).MarkRandomReply(),
 	registry.NewSpec("hscan", -3, "readonly", registry.OneKey, runScan).MarkValueReply(),
 }}
 

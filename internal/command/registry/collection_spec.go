@@ -28,6 +28,12 @@ func (s *Spec) MarkValueReply() *Spec {
 	return s
 }
 
+// MarkRandomReply adds TraitReturnsValues and TraitRandom, and returns s.
+func (s *Spec) MarkRandomReply() *Spec {
+	s.Traits |= TraitRandom
+	return s.MarkValueReply()
+}
+
 // CountedKeys describes keys that follow an argument numkeys.
 type CountedKeys struct {
 	CountIndex int

@@ -81,6 +81,8 @@ const (
 	TraitScript
 	// TraitPublishes marks a command whose first argument is a channel. It may have no keys.
 	TraitPublishes
+	// TraitRandom marks a read that calls GetRandomSeed.
+	TraitRandom
 )
 
 // Definition describes an Opcode.

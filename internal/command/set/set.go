@@ -27,7 +27,7 @@ var Family = registry.Family{Commands: []*registry.Spec{
 	registry.NewSpec("sismember", 3, "readonly fast", registry.OneKey, runIsMember),
 	registry.NewSpec("smismember", -3, "readonly fast", registry.OneKey, runMultiIsMember),
 	registry.NewSpec("smembers", 2, "readonly", registry.OneKey, runMembers).MarkValueReply(),
-	registry.NewSpec("srandmember", -2, "readonly", registry.OneKey, runRandomMember).MarkValueReply(),
+	registry.NewSpec("srandmember", -2, "readonly", registry.OneKey, runRandomMember).MarkRandomReply(),
 	registry.NewSpec("sscan", -3, "readonly", registry.OneKey, runScan).MarkValueReply(),
 	registry.NewSpec("sunion", -2, "readonly", registry.AllKeys, newAlgebraCommand((*algebra.Query).ComputeUnion)).MarkValueReply(),
 	registry.NewSpec("sinter", -2, "readonly", registry.AllKeys, newAlgebraCommand((*algebra.Query).ComputeIntersection)).MarkValueReply(),

@@ -21,7 +21,7 @@ var Family = registry.Family{Commands: []*registry.Spec{
 	registry.NewSpec("zmscore", -3, "readonly fast", registry.OneKey, runMultiScore),
 	registry.NewSpec("zrank", -3, "readonly fast", registry.OneKey, newRankCommand("zrank", collection.FromFirst)),
 	registry.NewSpec("zrevrank", -3, "readonly fast", registry.OneKey, newRankCommand("zrevrank", collection.FromLast)),
-	registry.NewSpec("zrandmember", -2, "readonly", registry.OneKey, runRandomMember).MarkValueReply(),
+	registry.NewSpec("zrandmember", -2, "readonly", registry.OneKey, runRandomMember).MarkRandomReply(),
 	registry.NewSpec("zscan", -3, "readonly", registry.OneKey, runScan).MarkValueReply(),
 
 	registry.NewSpec("zrange", -4, "readonly", registry.OneKey, rangeQuery{isGeneric: true}.runRange).MarkValueReply(),

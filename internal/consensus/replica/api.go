@@ -33,6 +33,8 @@ type StateMachine interface {
 	GetChangeCount() uint32
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
 	Read(payload []byte) (reply []byte, ok bool)
+	// IsRandomRead reports whether Read can give payload another reply without a change of the state.
+	IsRandomRead(payload []byte) bool
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon. keys are those that it declares, or nil.
 	Prefetch(keys []order.KeyHash, payload []byte) PrefetchTicket
 	// NeedsPrefetch is false if Prefetch would do nothing. It may run during RunBatch.

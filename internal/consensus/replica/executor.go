@@ -96,8 +96,10 @@ type executor struct {
 
 	// evaluatedPayload is the last read since endEvaluations. Equal ones share evaluatedReply. replyBytes counts all replies.
 	evaluatedPayload, evaluatedReply []byte
-	replyBytes                       int
-	prefetchedPayloads               [prefetchBatchSize][]byte // a buffer
+	// isReplyReused saves further calls of IsRandomRead for evaluatedPayload.
+	isReplyReused      bool
+	replyBytes         int
+	prefetchedPayloads [prefetchBatchSize][]byte // a buffer
 }
 
 // assertIdle precedes an operation that accesses the batch or the rows.

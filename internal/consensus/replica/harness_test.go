@@ -58,6 +58,8 @@ func (m *logMachine) Prefetch(_ []order.KeyHash, payload []byte) PrefetchTicket 
 
 func (m *logMachine) HasPrefetched(PrefetchTicket) bool { return m.hasLoadedRows }
 
+func (*logMachine) IsRandomRead(payload []byte) bool { return string(payload) == "random" }
+
 func (m *logMachine) PrefetchMemory([][]byte) {}
 
 func (m *logMachine) Checkpoint(position order.Position, metadata []byte) {

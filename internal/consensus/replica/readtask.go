@@ -85,11 +85,12 @@ func (x *executor) evaluateRead(payload []byte, observeRows func()) (reply []byt
 	if observeRows != nil {
 		defer observeRows()
 	}
-	if x.evaluatedReply != nil && string(payload) == string(x.evaluatedPayload) {
+	if x.evaluatedReply != nil && string(payload) == string(x.evaluatedPayload) && (x.isReplyReused || !x.machine.IsRandomRead(payload)) {
+		x.isReplyReused = true
 		return x.evaluatedReply, true
 	}
 	if reply, ok = x.machine.Read(payload); ok {
-		x.evaluatedPayload, x.evaluatedReply = payload, slices.Clip(reply)
+		x.evaluatedPayload, x.evaluatedReply, x.isReplyReused = payload, slices.Clip(reply), false
 		x.replyBytes += len(reply)
 	}
 	return slices.Clip(reply), ok

@@ -80,6 +80,9 @@ func (m *machine) listWrittenKeys(operation *Operation, declared []Key) (written
 // GetChangeCount implements replica.StateMachine.
 func (m *machine) GetChangeCount() uint32 { return m.writeCount }
 
+// IsRandomRead implements replica.StateMachine.
+func (*machine) IsRandomRead([]byte) bool { return false }
+
 // checkAccess fails for a call that would race with RunBatch.
 func (m *machine) checkAccess() {
 	if m.node.hasBatch {
