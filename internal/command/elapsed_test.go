@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // collectElapsed returns the settlements of a search that watches the present rows for duration. The database's time stands still.
@@ -131,6 +132,22 @@ func TestIndistinguishableRunsNeedDifferentCountersIfRefundsAreUnbound(t *testin
 		if !bytes.Equal(observed.history[1].payload, reference.history[1].payload) {
 			t.Errorf("with below=%v, the hold has another payload than with below=0", run.below)
 		}
+	}
+}
+
+// Once the sweep has bound the refunds, both of those runs have the result of right clocks.
+func TestIndistinguishableRunsHaveTheResultOfRightClocksAfterTheBinding(t *testing.T) {
+	for _, width := range []string{"above 0s", "above 30s", "below 30s"} {
+		database := newUnboundDatabase(t)
+		database.runScript("MULTI SET {s}stock 6 PX 1100; SET {s}total 0; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}total 1 \n" +
+			width + "\n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; ONEXPIRE {s}hold {s}total 4")
+		database.state.Clone().Scan([]byte{rowformat.RowRecord}, []byte{rowformat.RowRecord + 1}, func(storageKey, value []byte) bool {
+			if operation, isNeeded := command.CompileRefundBinding(database.state, rowformat.Row{StorageKey: storageKey, Value: value}, database.getInterval().Earliest); isNeeded {
+				database.proposeOperation(operation)
+			}
+			return true
+		})
+		database.runScript("advance 2s \n GET {s}stock \n advance 80s \n sweep \n sweep \n MGET {s}stock {s}total => *2 nil 5")
 	}
 }
 

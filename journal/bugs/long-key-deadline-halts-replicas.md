@@ -10,7 +10,7 @@ although the store had the row. A flush dropped its later tombstone as hiding no
 **Fix.** A large change is never an insertion. That is local, and needs no cluster version. Such a row's tombstone now lasts until a merge.
 
 **Stores that have stale rows.** A replica may not delete them by itself: all replicas can have the same ones, and the first to be upgraded would then differ from the others and halt.
-So under cluster version 2 the sweeping replica passes once over its expiry index after each opening, 1,024 rows for each sweep, and proposes `OpcodeRemoveStaleRow` for each.
+So under cluster version 2 the sweeping replica passes once over its expiry index after each opening, 4,096 rows for each sweep, and proposes `OpcodeRemoveStaleRow` for each.
 Execution checks the record again. Without this, a stale row would be swept forever, and would keep every later tombstone.
 Replicas that already differ still halt, and the runbook's choice of a history loses nothing, since only the index differs.
 

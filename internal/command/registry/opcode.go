@@ -43,6 +43,7 @@ const (
 	OpcodeGetNotifications
 	OpcodeSetNotifications // Words: the flags
 	OpcodeRemoveStaleRow   // Amount: the time of the key's row in the expiry index
+	OpcodeBindRefunds      // Words: a key, and counters of its refunds
 	OpcodeCount
 )
 

@@ -49,7 +49,7 @@ func TestDeletedIndexRowStaysDeletedAfterAFlush(t *testing.T) {
 }
 
 func TestSweepRemovesOnlyStaleIndexRowsAndOnlyAfterTheFinalization(t *testing.T) {
-	const validRowCount = maxExaminedIndexRows + 3
+	const validRowCount = maxExaminedRows + 3
 	d := openDriver(t)
 	var staleRows []store.Write
 	buildKey := func(name string) string { return name + strings.Repeat("k", rowformat.MaxKeyBytes-len(name)) }

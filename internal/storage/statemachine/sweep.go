@@ -38,10 +38,10 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	s := &m.sweep
 	s.now, s.slots = now, slots
 	s.collected.dropExpiredRuns(now)
-	removals := s.collectStaleRows()
+	repairs := s.collectRepairs()
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
 	operations := command.CollectExpired(&refunds, index, now, limit)
-	return slices.Concat(removals, operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
+	return slices.Concat(repairs, operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
 }
 
 // CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond
@@ -100,8 +100,8 @@ type sweepState struct {
 	emptyRanges map[string]string
 	// refundSearches has an entry for the from of each scan that ended at its limit.
 	refundSearches map[string]*refundSearch
-	// staleRowCursor is the key at which collectStaleRows continues.
-	staleRowCursor []byte
+	// passCursors has, by the kind of row, the key at which continuePass continues. It lacks a pass that has not started.
+	passCursors map[byte]string
 }
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
@@ -164,6 +164,7 @@ func (s *sweepState) skipEmptyRange(from, to []byte) []byte {
 func (s *sweepState) observeWrites(writes []store.Write) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.observeUnboundRefundsLocked(writes)
 	for from, to := range s.emptyRanges {
 		for row := range iterateStoredRows(writes, from, to) {
 			s.emptyRanges[from] = row
@@ -194,5 +195,5 @@ func (s *sweepState) resetScans() {
 	defer s.mutex.Unlock()
 	clear(s.emptyRanges)
 	clear(s.refundSearches)
-	s.staleRowCursor = nil
+	clear(s.passCursors)
 }
