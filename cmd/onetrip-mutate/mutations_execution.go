@@ -20,4 +20,10 @@ var executionMutations = []mutation{
 	{"refund: BITOP ends the incarnation of its destination", "command/bitmap/operation.go",
 		"len(result) == 0 || tx.GetClusterVersion() < 2", "true",
 		"command.TestBitOperationKeepsTheRefundsThatNameItsDestination"},
+	{"refund: the sweep misses an unbound refund behind its cursor", "storage/statemachine/sweep.go",
+		"s.observeUnboundRefundsLocked(writes)", "",
+		"storage/statemachine.TestSweepBindsRefundsAfterTheFinalization"},
+	{"read: equal random reads share a reply", "consensus/replica/readtask.go",
+		"!x.machine.IsRandomRead(payload)", "true",
+		"consensus/replica.TestRandomReadsShareNoEvaluation"},
 }

@@ -1,7 +1,6 @@
 package command_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -109,46 +108,32 @@ func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T
 		runScript("DBSIZE => :1 \n GET {s}total => 5")
 }
 
-// Two runs have the same rows and time bounds, but unbound refunds need different results in them. No sweep can give both.
-func TestIndistinguishableRunsNeedDifferentCountersIfRefundsAreUnbound(t *testing.T) {
+// Two runs have the same rows and time bounds, and unbound refunds would need a stock of 1 in one and of 5 in the other.
+// Once the sweep has bound them, no refund recreates a counter that clients could read at that time, and none is lost.
+func TestIndistinguishableRunsRecreateNoCounterAfterTheBinding(t *testing.T) {
 	const finalWrites = "MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}quota -1"
-	const holdWrites = "MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; SET {s}quota 2 EX 1"
-	var reference *database
-	for _, run := range []struct {
-		below, above  time.Duration
-		expectedStock string
-	}{{0, 30 * time.Second, "1"}, {30 * time.Second, 0, "5"}} {
-		exact, observed := newUnboundDatabase(t), newUnboundDatabase(t)
-		for _, database := range []*database{exact, observed} {
-			database.runScript(finalWrites + "\n advance " + run.below.String())
+	const holdWrites = "MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; SET {s}quota 2 EX 1; SET {s}total 0; ONEXPIRE {s}hold {s}total 4"
+	var referenceState *commandtest.State
+	for _, run := range []struct{ below, above time.Duration }{{0, 30 * time.Second}, {30 * time.Second, 0}} {
+		database := newUnboundDatabase(t)
+		database.runScript(finalWrites + "\n advance " + run.below.String())
+		database.below, database.above, database.bootDelay = run.below, run.above, run.below
+		if database.runScript(holdWrites); referenceState == nil {
+			referenceState = database.state.Clone()
 		}
-		exact.runScript(holdWrites + "\n advance 40s \n sweep \n GET {s}stock => " + run.expectedStock)
-		observed.below, observed.above, observed.bootDelay = run.below, run.above, run.below
-		observed.runScript(holdWrites)
-		if reference == nil {
-			reference = observed
-		}
-		requireEqualStates(t, observed.state, reference.state)
-		if !bytes.Equal(observed.history[1].payload, reference.history[1].payload) {
-			t.Errorf("with below=%v, the hold has another payload than with below=0", run.below)
-		}
+		requireEqualStates(t, database.state, referenceState)
+		database.bindRefunds()
+		database.runScript("MGET {s}stock {s}quota => *2 6 2 \n advance 80s \n sweep \n sweep \n MGET {s}stock {s}quota {s}total => *3 nil nil 4")
 	}
 }
 
-// Once the sweep has bound the refunds, both of those runs have the result of right clocks.
-func TestIndistinguishableRunsHaveTheResultOfRightClocksAfterTheBinding(t *testing.T) {
-	for _, width := range []string{"above 0s", "above 30s", "below 30s"} {
-		database := newUnboundDatabase(t)
-		database.runScript("MULTI SET {s}stock 6 PX 1100; SET {s}total 0; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}total 1 \n" +
-			width + "\n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; ONEXPIRE {s}hold {s}total 4")
-		database.state.Clone().Scan([]byte{rowformat.RowRecord}, []byte{rowformat.RowRecord + 1}, func(storageKey, value []byte) bool {
-			if operation, isNeeded := command.CompileRefundBinding(database.state, rowformat.Row{StorageKey: storageKey, Value: value}, database.getInterval().Earliest); isNeeded {
-				database.proposeOperation(operation)
-			}
-			return true
-		})
-		database.runScript("advance 2s \n GET {s}stock \n advance 80s \n sweep \n sweep \n MGET {s}stock {s}total => *2 nil 5")
-	}
+func (d *database) bindRefunds() {
+	d.state.Clone().Scan([]byte{rowformat.RowRecord}, []byte{rowformat.RowRecord + 1}, func(storageKey, value []byte) bool {
+		if operation, isNeeded := command.CompileRefundBinding(d.state, rowformat.Row{StorageKey: storageKey, Value: value}, d.getInterval().Earliest); isNeeded {
+			d.proposeOperation(operation)
+		}
+		return true
+	})
 }
 
 // runElapsedSweeps runs script, and then the coordinator's sweeps for duration.

@@ -52,7 +52,7 @@ That wait stays, since without it the counter is as wrong, and in simpler cases 
 
 Each of these two cases has a second run with equal rows and stamps, in which the other three clocks are right. There the true time is the upper end, so the counter and the later hold had ended 29 s before the first hold was placed.
 Its refund must then apply, and the present results are right: 4 in the first case, and 5 in the second. Any rule that corrects one run breaks the other, as the first fix did.
-`TestIndistinguishableRunsNeedDifferentCounters` shows both runs of the second case.
+`TestIndistinguishableRunsRecreateNoCounterAfterTheBinding`, as it is now named, shows both runs of the second case.
 
 Three rules for the two waiting holds were built, and compared with the true deadlines in 20,000 random runs of two to six keys.
 

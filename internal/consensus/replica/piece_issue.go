@@ -143,5 +143,9 @@ func (p *proposal) getTimestampBound(s *stream, now order.Timestamp) order.Times
 	if p.isPiece {
 		return p.decodeEnvelope().timestamp - timestampStep
 	}
-	return now.Add(s.role.Offset + time.Duration(p.timestamp))
+	bound := now.Add(s.role.Offset + time.Duration(p.timestamp))
+	if count := len(s.proposals); count > 0 && p.request != nil && p.request.MayBecomeSlotWide {
+		return max(bound, s.proposals[count-1].timestamp.Add(time.Microsecond)) // A script's TIME has these microseconds.
+	}
+	return bound
 }
