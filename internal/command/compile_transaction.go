@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/command/script"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -170,8 +171,11 @@ func (t *Transaction) addInstruction(spec *registry.Spec, arguments [][]byte) er
 	}
 	parsed, err := parseClientCommand(spec, arguments, options)
 	if err == nil && isScriptCommand(spec) {
-		compiled, _ := options.Scripts.LoadScript(parsed.Invocation.Arguments[1]) // parseClientCommand has compiled it.
-		err = t.compilation.addScript(compiled)
+		source := parsed.Invocation.Arguments[1]
+		var compiled *script.Script
+		if compiled, err = options.Scripts.LoadScript(source); err == nil {
+			err = t.compilation.addScript(source, compiled)
+		}
 	}
 	if err != nil && registry.IsRefusal(err) {
 		return err

@@ -2,11 +2,13 @@ package command_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // fourthReleaseVersion is the payload version of release 05be01f4.
@@ -70,6 +72,17 @@ func TestCompilationOfATransactionIsLimited(t *testing.T) {
 			t.Errorf("%+v: the error is %v", test, err)
 		}
 	}
+}
+
+func TestSourcesOfEVALSHACountTowardATransactionsSize(t *testing.T) {
+	options := command.Options{Scripts: new(command.ScriptCache)}
+	compiled, err := options.Scripts.LoadScript([]byte(strings.Repeat("-", 1<<20)))
+	testutil.RequireNoError(t, err)
+	calls := slices.Repeat([][][]byte{splitAtSpaces("EVALSHA " + compiled.Digest + " 0")}, 17)
+	_, err = commandtest.CompileTransaction(nil, calls[1:], options)
+	testutil.RequireNoError(t, err)
+	_, err = commandtest.CompileTransaction(nil, calls, options)
+	testutil.RequireError(t, err, "counting the source of each EVALSHA")
 }
 
 func splitAtSpaces(line string) (arguments [][]byte) {

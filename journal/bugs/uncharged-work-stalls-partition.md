@@ -20,6 +20,7 @@ Every command runs in a script and in a transaction until a limit ends it, and e
 With the fixes reverted, four of its requests were stopped at 500 million blocks, one for each of the three scripts and for `declaresScriptSlot`.
 
 **What it found.** Compilation was free, so a `MULTI` of 24 scripts of 160 KB exceeded the bound. The client's node now refuses a transaction that a replica would have to compile over 200,000 tokens for, which needs no cluster version.
+Reading that code showed that `EVALSHA` counted only its digest, while the payload has its source: a `MULTI` of 20 kB built one of 300 MB at its node. The sources now have 16 MiB.
 The closest to the bound is a script of `ZUNION`s with subnormal weights, at 488 million. Most of that is its search for a `TOKEN` call at the client's node, in which each call has a work limit of its own.
 
-**Tests.** `TestCompilationOfATransactionIsLimited`, `TestCostAtTheLimitsIsBounded`, `TestSlowConversionsOfScoresAreCharged`, `TestMatchingOfAScriptsKeysIsCharged`.
+**Tests.** `TestCompilationOfATransactionIsLimited`, `TestSourcesOfEVALSHACountTowardATransactionsSize`, `TestCostAtTheLimitsIsBounded`, `TestSlowConversionsOfScoresAreCharged`, `TestMatchingOfAScriptsKeysIsCharged`.
