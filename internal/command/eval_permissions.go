@@ -46,13 +46,13 @@ func (m *scriptKeyMatcher) matchKey(patterns [][]byte, key []byte) bool {
 }
 
 // setPermissions gives the host a copy of permissions, which may be nil, for a run with h.sortedKeys.
-func (h *scriptHost) setPermissions(permissions *KeyPermissions, totals *scriptTotals, isLimited bool) {
+func (h *scriptHost) setPermissions(permissions *KeyPermissions, totals *scriptTotals, isVersionTwo bool) {
 	if h.permissions = (KeyPermissions{}); !permissions.isRestricted() {
 		return
 	}
 	if totals.matcher == nil {
-		totals.matcher = newScriptKeyMatcher(isLimited)
+		totals.matcher = newScriptKeyMatcher(isVersionTwo)
 	}
 	h.permissions, totals.matcher.sortedKeys = *permissions, h.sortedKeys
-	h.permissions.matcher = totals.matcher
+	h.permissions.matcher, h.permissions.ignoresChannels = totals.matcher, !isVersionTwo
 }

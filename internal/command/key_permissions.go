@@ -26,10 +26,17 @@ type KeyPermissions struct {
 	prefixIndex []splitPattern
 	// matcher is set in the copy that a running script uses.
 	matcher *scriptKeyMatcher
+	// ignoresChannels is set in that copy under cluster version 1.
+	ignoresChannels bool
 }
 
 // splitPattern is a pattern that is divided at its first special character.
 type splitPattern struct{ prefix, rest []byte }
+
+func splitAtWildcard(pattern string) splitPattern {
+	prefixLength := strings.IndexAny(pattern+"*", `*?[\`)
+	return splitPattern{[]byte(pattern[:prefixLength]), []byte(pattern[prefixLength:])}
+}
 
 // NewKeyPermissions returns nil if patterns is empty, or has "*".
 func NewKeyPermissions(userName string, patterns []string) *KeyPermissions {
@@ -38,9 +45,8 @@ func NewKeyPermissions(userName string, patterns []string) *KeyPermissions {
 	}
 	permissions, encoder := &KeyPermissions{}, codec.NewEncoder(nil)
 	for _, pattern := range slices.Compact(slices.Sorted(slices.Values(patterns))) {
-		prefixLength := strings.IndexAny(pattern+"*", `*?[\`)
 		permissions.patterns = append(permissions.patterns, []byte(pattern))
-		permissions.prefixIndex = append(permissions.prefixIndex, splitPattern{[]byte(pattern[:prefixLength]), []byte(pattern[prefixLength:])})
+		permissions.prefixIndex = append(permissions.prefixIndex, splitAtWildcard(pattern))
 	}
 	slices.SortFunc(permissions.prefixIndex, func(a, b splitPattern) int { return bytes.Compare(a.prefix, b.prefix) })
 	rowformat.SerializePatterns(encoder, &permissions.patterns)
@@ -72,12 +78,6 @@ func matchAnyPattern(patterns [][]byte, key []byte) bool {
 	return slices.ContainsFunc(patterns, func(pattern []byte) bool { return registry.MatchPattern(pattern, key) })
 }
 
-// PermitsMessage returns false for a keyspace or keyevent notification about a key that the user may not access.
-func (k *KeyPermissions) PermitsMessage(channel, message []byte) bool {
-	key, isNotification := feed.FindNotifiedKey(channel, message)
-	return !isNotification || k.PermitsKey(key)
-}
-
 func (k *KeyPermissions) checkKey(key []byte) error {
 	if k.PermitsKey(key) {
 		return nil
@@ -85,19 +85,16 @@ func (k *KeyPermissions) checkKey(key []byte) error {
 	return fmt.Errorf("NOPERM No permissions to access a key: '%s' matches none of the user's key_patterns", registry.QuoteText(key, registry.MaxQuotedBytes))
 }
 
-// CheckCommand returns an error if a command names a key that the user may not access. arguments must satisfy the arity of spec.
+// CheckCommand returns an error if a command names a key or a channel that the user may not access. arguments must satisfy the arity of spec.
 func (k *KeyPermissions) CheckCommand(spec *registry.Spec, arguments [][]byte) error {
 	if !k.isRestricted() {
 		return nil
 	}
 	if spec.Traits&registry.TraitPublishes != 0 {
-		if key, isNotification := feed.FindNotifiedKey(arguments[1], arguments[2]); isNotification {
-			return k.checkKey(key)
-		}
-		return nil
+		return k.checkPublication(spec, arguments)
 	}
-	if spec.Class == registry.ClassConnection { // The KeyRange of SSUBSCRIBE has channels.
-		return nil
+	if spec.Class == registry.ClassConnection {
+		return k.checkSubscription(spec, arguments)
 	}
 	if spec.ParseToken != nil {
 		if token, _ := spec.ParseToken(spec, arguments); token.Command != nil {
@@ -124,6 +121,11 @@ func (k *KeyPermissions) CheckPayload(payload []byte) error {
 	for _, key := range decoded.listNamedKeys() {
 		if err == nil {
 			err = k.checkKey(key)
+		}
+	}
+	for index := 0; index < len(decoded.instructions) && err == nil; index++ {
+		if i := &decoded.instructions[index]; hasTrait(i, registry.TraitPublishes) {
+			err = k.checkPublication(i.Invocation.Spec, i.Invocation.Arguments)
 		}
 	}
 	return err

@@ -12,8 +12,8 @@ import (
 )
 
 // commandsWithoutKeyCheck name no key. Add a command only if its reply has no key and no value, or the server filters it.
-var commandsWithoutKeyCheck = strings.Fields(`auth client cluster command config dbsize discard echo exec hello info keys multi ping psubscribe publish
-	pubsub punsubscribe quit readonly readwrite reset role scan script select slowlog spublish ssubscribe subscribe sunsubscribe time unsubscribe unwatch wait`)
+var commandsWithoutKeyCheck = strings.Fields(`auth client cluster command config dbsize discard echo exec hello info keys multi ping psubscribe
+	pubsub punsubscribe quit readonly readwrite reset role scan script select slowlog sunsubscribe time unsubscribe unwatch wait`)
 
 // listSampleCalls returns valid and invalid calls of spec, whose keys are in the slot of "1".
 func listSampleCalls(spec *registry.Spec) (calls [][][]byte) {
@@ -63,7 +63,7 @@ func TestEveryDeclaredKeyOfEveryCommandIsChecked(t *testing.T) {
 				call := slices.Clone(sample)
 				call[index] = refusedKey
 				isKey, isValid := isKeyDeclared(spec, call, refusedKey, options)
-				if spec.Name == "watch" || index == 1 && (spec.Name == "token" || spec.Name == "resolve") {
+				if slices.Contains([]string{"watch", "subscribe", "ssubscribe"}, spec.Name) || index == 1 && (spec.Name == "token" || spec.Name == "resolve") {
 					isKey, isValid = true, true
 				}
 				if err := permissions.CheckCommand(spec, call); isValid && (err != nil) != (isKey && !isExempt) {

@@ -3,13 +3,11 @@ package server
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
 // This file has the replies that describe subscriptions. As in Redis Cluster, they cover only this node.
@@ -33,8 +31,7 @@ func newChannelListHandler(kind pubsub.Kind) handler {
 		var names []string
 		c.pipeline.reader.RunBlocking(func() {
 			names = slices.DeleteFunc(c.server.options.PubSub.ListTopics(kind), func(name string) bool {
-				key, namesKey := strings.CutPrefix(name, feed.KeyspacePrefix)
-				return namesKey && !c.permissions.compiled.PermitsKey([]byte(key)) || len(arguments) == 3 && !registry.MatchPattern(arguments[2], []byte(name))
+				return c.permissions.compiled.CheckChannel([]byte(name)) != nil || len(arguments) == 3 && !registry.MatchPattern(arguments[2], []byte(name))
 			})
 			slices.Sort(names)
 		})
@@ -46,6 +43,9 @@ func newSubscriberCountHandler(kind pubsub.Kind) handler {
 	return func(c *connection, arguments [][]byte) ([]byte, error) {
 		reply := resp.AppendArrayHeader(nil, 2*len(arguments[2:]))
 		for _, name := range arguments[2:] {
+			if err := c.permissions.compiled.CheckChannel(name); err != nil {
+				return nil, err
+			}
 			reply = resp.AppendInteger(resp.AppendBulk(reply, name), int64(c.server.options.PubSub.CountSubscribers(kind, name)))
 		}
 		return reply, nil

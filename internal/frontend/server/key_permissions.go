@@ -81,7 +81,7 @@ func filterListedKeys(reply []byte, permissions *command.KeyPermissions) []byte 
 	return append(resp.AppendArrayHeader(bytes.Clone(reply[:arrayOffset]), permittedCount), permitted...)
 }
 
-// permitsPush returns false for a message or pmessage that is a notification about a refused key.
+// permitsPush returns false for a message or pmessage on a refused channel, or about a refused key.
 func permitsPush(permissions *command.KeyPermissions, array []byte) bool {
 	if permissions == nil {
 		return true

@@ -48,7 +48,7 @@ func TestKeyPatternsApplyToEveryKindOfRequest(t *testing.T) {
 	s.restricted.runScript("MULTI => OK", "SET a 1 => QUEUED", "EXEC => EXECABORT Transaction discarded because of: WATCH failed: NOPERM...",
 		"MULTI => OK", script+" => QUEUED", "EXEC => "+replyRefusedKey,
 		"SCRIPT FLUSH => NOPERM...", "CONFIG SET notify-keyspace-events KA => NOPERM...", "DBSIZE => 0",
-		"ONCE t MSET a b a2 b => OK", "RESOLVE a t 0 => [committed OK]", formatExecCall("GET a")+" => [b]", "PUBLISH b 1 => 0", "SPUBLISH b 1 => 0",
+		"ONCE t MSET a b a2 b => OK", "RESOLVE a t 0 => [committed OK]", formatExecCall("GET a")+" => [b]", "PUBLISH a 1 => 0", "SPUBLISH a 1 => 0",
 		"AUTH root root-password => OK", "GET b => nil")
 }
 
@@ -71,7 +71,7 @@ func TestReloadedPatternsApplyToOpenTransactions(t *testing.T) {
 		s.setPatterns("a*")
 		s.restricted.runScript("EXEC => ..."+replyRefusedKey, "GET b => "+replyRefusedKey)
 	}
-	s.restricted.runScript("MULTI => OK", "SET a 1 => QUEUED", "PUBLISH b 1 => QUEUED")
+	s.restricted.runScript("MULTI => OK", "SET a 1 => QUEUED", "PUBLISH a 1 => QUEUED")
 	s.setPatterns("a*", "c*")
 	s.restricted.runScript("EXEC => [OK 0]", "DBSIZE => 1")
 }
@@ -90,13 +90,15 @@ func TestReloadedPatternsApplyToBlockedCommands(t *testing.T) {
 func TestNotificationsNameOnlyPermittedKeys(t *testing.T) {
 	s := startRestrictedServer(t)
 	s.root.runScript("CONFIG SET notify-keyspace-events KEA => OK")
+	s.setPatterns("c")
 	s.restricted.runScript("SUBSCRIBE __keyspace@0__:c => [subscribe __keyspace@0__:c 1]", "PSUBSCRIBE * => [psubscribe * 2]")
+	s.setPatterns("a*")
 	s.connectClient().runScript("AUTH default-password => OK", "PUBSUB CHANNELS => []")
 	s.root.runScript("PUBSUB CHANNELS => [__keyspace@0__:c]")
 	for _, key := range []string{"a", "b"} {
 		s.setPatterns(key)
-		s.root.runScript("SET a 1 => OK", "SET b 1 => OK", "SET c 1 => OK", "PUBLISH c 1 => 1")
-		s.restricted.expectReplies("[pmessage * __keyspace@0__:"+key+" set]", "[pmessage * __keyevent@0__:set "+key+"]", "[pmessage * c 1]")
+		s.root.runScript("SET a 1 => OK", "SET b 1 => OK", "SET c 1 => OK", "PUBLISH c 1 => 1", "PUBLISH "+key+" 1 => 1")
+		s.restricted.expectReplies("[pmessage * __keyspace@0__:"+key+" set]", "[pmessage * __keyevent@0__:set "+key+"]", "[pmessage * "+key+" 1]")
 	}
 	s.users[0].Role = config.RoleMonitor
 	s.setPatterns()
