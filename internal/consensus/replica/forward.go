@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
@@ -23,7 +21,7 @@ func newForwardRun(proposals, unsent []*proposal, delegate *peer) forwardRun {
 	run := forwardRun{proposalRun{first: proposals[0].getID(), proposals: proposals}, make([]order.Timestamp, len(proposals))}
 	for index := range proposals {
 		if q := unsent[index].request; q != nil { // Otherwise rule 8 has voided it.
-			run.deadlines[index] = truncateTimestamp(delegate.header.time.Add(q.deadline - delegate.receivedAt))
+			run.deadlines[index] = truncateTimestamp(q.convertDeadline(Clock{Monotonic: delegate.receivedAt, Timestamp: delegate.header.time}))
 		}
 	}
 	return run
@@ -37,14 +35,5 @@ func (f format) serializeForwardRun(c *codec.Coder, run *forwardRun) {
 	for index := range run.deadlines {
 		serializeCoarseTimestamp(c, &run.deadlines[index], previous)
 		previous = run.deadlines[index]
-	}
-}
-
-// voidExpiredForward makes the first proposal of a delegate's backlog its own predecessor if it would become visible
-// after its deadline. It cannot be dropped, since a stream has no gaps, but rule 8 then voids it at every replica.
-func (s *stream) voidExpiredForward(now order.Timestamp) {
-	s.forwardDeadlines = s.forwardDeadlines[len(s.forwardDeadlines)-len(s.backlog):]
-	if p := s.backlog[0]; now.Add(s.role.Offset+time.Duration(p.timestamp)+s.epoch.getLeases().VisibilityDelay) >= s.forwardDeadlines[0] {
-		p.predecessors = []proposalID{{s.epoch.number, s.id, s.getCount() + 1}}
 	}
 }

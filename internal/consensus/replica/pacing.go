@@ -120,7 +120,6 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 					isStreamPaused = isPaused || isSlow
 					break
 				}
-				s.voidExpiredForward(r.now.Timestamp)
 			}
 			r.issueProposal(s, s.backlog[0], next.closed[s.id])
 			r.voteOnStream(s, next, mayVoteEarly)

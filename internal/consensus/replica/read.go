@@ -22,6 +22,8 @@ type barrier struct {
 	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
 	firstEpoch order.Epoch
 	named      []replicationProgress
+	// timeoutBound, unless zero, is not below the timestamp of any write that had timed out when the barrier was sent (rule 7).
+	timeoutBound order.Timestamp
 
 	// While stream, this site's main stream, is open above read upper bound, no replica can execute a proposal
 	// above read upper bound. openers are the repliers that had not closed it further. See getReadUpperBound.
@@ -103,11 +105,12 @@ func (r *Replica) updateBarriers() {
 
 func (r *Replica) startBarrier() {
 	b := r.reads.addBarrier(r.now.Monotonic + r.limits.GetMaxRequestTimeout())
+	b.timeoutBound = r.computeTimeoutBound(b.reads)
 	r.watchReads(b.reads, false)
 	r.reads.local.attachBarrier(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
 		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
-			b.stream, b.readUpperBound = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
+			b.stream, b.readUpperBound = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id], b.timeoutBound)
 		}
 	}
 }
@@ -200,7 +203,7 @@ func (r *Replica) completeReads() {
 	r.reads.isPaused = false
 	for sliceEnd := r.executor.slicer.startTimeSlice(); len(r.reads.barriers) > 0 && !r.reads.isPaused; {
 		b := r.reads.barriers[0]
-		if r.isAnswered(b) {
+		if r.isAnswered(b) && r.holdsTimedOutProposals(b) {
 			r.reads.local.moveReadsTo(b)
 			r.completeBarrier(b, b.getReadUpperBound())
 		} else if r.now.Monotonic <= b.deadline {
@@ -293,7 +296,7 @@ func (r *Replica) holdsNamedProposals(b *barrier) bool {
 
 func (b *barrier) namesProposal(p *proposal) bool {
 	id := p.getID()
-	if id.epoch < b.firstEpoch {
+	if id.epoch < b.firstEpoch || p.timestamp <= b.timeoutBound {
 		return true
 	}
 	named := findReplicationProgress(b.named, id.epoch)

@@ -20,6 +20,8 @@ type request struct {
 	number      uint64        // order of submission
 	arrivalTime time.Duration // not before the client sent it (rule T9)
 	deadline    time.Duration
+	// deadlineTimestamp is Request.Deadline by the protocol clock at submission, or zero without either.
+	deadlineTimestamp order.Timestamp
 	// predecessors are the session's latest earlier requests on the same keys that were unfinished at
 	// submission. successors is the inverse relation.
 	predecessors, successors []*request
@@ -72,6 +74,9 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		r.enterPieceWindows(&submitted)
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.getRequestTimeout())
+	if now.Timestamp != 0 && q.Deadline != 0 {
+		q.deadlineTimestamp = now.Timestamp.Add(q.Deadline - now.Monotonic)
+	}
 	if q.Transaction != nil || !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
@@ -207,7 +212,7 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
-	if r.now.Monotonic+s.role.Offset+lead >= q.deadline-s.epoch.getLeases().VisibilityDelay { // It could be ordered after writes that follow its timeout (rule 7).
+	if s.epoch.missesDeadline(max(r.now.Timestamp.Add(s.role.Offset+lead), s.horizon), q.IsRead, q.convertDeadline(r.now)) {
 		return false
 	}
 	var names []proposalID

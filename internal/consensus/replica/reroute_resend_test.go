@@ -18,8 +18,9 @@ func TestServingReplicaRunsRequestThatItHasReturned(t *testing.T) {
 		})
 		return result
 	}
-	first := submitWrite("x", 2*flushInterval)
+	first := submitWrite("x", deadlineMargin+2*flushInterval)
 	a.sendTo()
+	a.monotonic += deadlineMargin
 	a.SetReturningRequests(true)
 	second := submitWrite("y", time.Second)
 	a.requests.unassigned[0].returnRequest() // as when it cannot start
@@ -31,6 +32,7 @@ func TestServingReplicaRunsRequestThatItHasReturned(t *testing.T) {
 	resent := submitWrite("y", time.Second)
 	a.sendTo()
 	requireCondition(t, resent.Outcome != OutcomeReturned, "the resent write is not returned")
+	exchangeMessages(a, b, c)
 	passCloseDeadline(a, b, c)
 	passCloseDeadline(a, b, c)
 	a.requireValue("xy")

@@ -94,7 +94,7 @@ func (e *entry) addException(stream streamID, votes sequenceRange, kind voteKind
 	e.exceptions = append(e.exceptions, voteException{stream, votes, kind})
 }
 
-// issueProposal gives p a timestamp above everything that this replica has closed, and appends it to s.
+// issueProposal gives p, the first of the backlog of s, a timestamp above everything that this replica has closed, and appends it to s.
 func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) {
 	timestamp := max(p.getTimestampBound(s, r.now.Timestamp), closed)
 	if s.horizon != order.MaxTimestamp {
@@ -109,6 +109,7 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 		}
 	}
 	p.timestamp = (timestamp | streamIDMask) + 1 + order.Timestamp(s.id)
+	r.voidLateProposal(s, p)
 	r.addProposal(s, p)
 	r.counters.Proposals++
 }

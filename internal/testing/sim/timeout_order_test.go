@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+)
+
+const (
+	// shortTimeout is just long enough for an attempt to start, and ends before a message has crossed a link with slowLinkDelay.
+	shortTimeout  = 330 * time.Millisecond
+	slowLinkDelay = 420 * time.Millisecond
+)
+
+func preventSeals(limits *replica.Limits) {
+	limits.SilenceTimeout, limits.StallRounds = scriptTimeout, 150
+}
+
+// requireNoEffectAfterLaterWrite starts a write at site, and one at laterSite after its answer.
+func (s script) requireNoEffectAfterLaterWrite(site, laterSite knowledge.Site) *Operation {
+	s.t.Helper()
+	write := s.nodes[site].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout})
+	s.runUntil("the write is answered", func() bool { return write.IsAnswered })
+	later := s.submitWrite(laterSite)
+	s.requireExecuted(later)
+	if s.requireConvergence(); later.position.IsBefore(write.position) {
+		s.t.Errorf("%v has taken effect after a write that followed its outcome %d", write, write.Result.Outcome)
+	}
+	return write
+}
+
+// advanceHorizon makes site close its streams lead ahead of the clocks.
+func (s script) advanceHorizon(site knowledge.Site, lead time.Duration) {
+	s.nodes[site].ClockSkew = lead
+	s.nodes[site].Submit(Command{Keys: []Key{1}, IsRead: true})
+	s.runFor(linkDelay)
+	s.nodes[site].ClockSkew = 0
+}
+
+func TestRule7DelegateVoidsForwardThatArrivesLate(t *testing.T) {
+	plan := buildFullPreset(synthesis.Leader, 3)
+	s := startScript(t, plan, preventSeals)
+	delegate := plan.Scheme.Roles[0].Origin
+	distant := (delegate + 1) % 3
+	s.GetLink(distant, delegate).Delay = slowLinkDelay
+	s.requireOutcome(s.requireNoEffectAfterLaterWrite(distant, delegate), replica.OutcomeUnknown)
+}
+
+func TestRule7WriteIsRefusedWhileHorizonIsBeyondItsDeadline(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), nil)
+	s.advanceHorizon(0, 2*shortTimeout)
+	if write := s.requireNoEffectAfterLaterWrite(0, 1); write.Result.AttemptCount != 0 {
+		t.Errorf("%v had %d attempts; expected none", write, write.Result.AttemptCount)
+	}
+}
+
+// The client's site does not know the horizon yet, and the delegate's clock is right again.
+func TestRule7DelegateVoidsForwardWhoseFinalTimestampIsLate(t *testing.T) {
+	plan := buildMajorityPlan(3)
+	plan.Scheme.Roles[0] = plan.Scheme.Roles[1]
+	s := startScript(t, plan, nil)
+	s.GetLink(1, 0).Delay = 2 * linkDelay
+	s.runFor(time.Second)
+	s.advanceHorizon(1, 2*shortTimeout)
+	if write := s.requireNoEffectAfterLaterWrite(0, 2); write.Result.AttemptCount == 0 {
+		t.Errorf("%v had no attempt; expected a forward", write)
+	}
+}
+
+// The reader at site 1 receives the write after its barrier, or holds it before the vote of site 2 commits it.
+func TestRule7ReadFollowsUnknownWriteThatIsInTransit(t *testing.T) {
+	for _, voteDelay := range []time.Duration{linkDelay, 10 * linkDelay} {
+		plan := buildMajorityPlan(3)
+		plan.Scheme.Roles[0].Requirement = knowledge.Requirement{{Acceptors: knowledge.NewSiteSet(0, 2)}}
+		s := startScript(t, plan, preventSeals)
+		s.GetLink(0, 1).Delay, s.GetLink(0, 2).Delay = slowLinkDelay, slowLinkDelay
+		s.GetLink(1, 2).Delay, s.GetLink(2, 1).Delay = time.Millisecond, voteDelay
+		s.runFor(5 * time.Second)
+		write := s.requireOutcome(s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout}), replica.OutcomeUnknown)
+		read := s.nodes[1].Submit(Command{Keys: write.Keys, IsRead: true, Timeout: 3 * time.Second})
+		s.requireExecuted(read)
+		if s.requireConvergence(); !write.HasTakenEffect() || read.Lengths[0] != 1 {
+			t.Errorf("with voteDelay %v, the read saw %d writes and HasTakenEffect is %t; expected 1 and true", voteDelay, read.Lengths[0], write.HasTakenEffect())
+		}
+	}
+}
