@@ -136,7 +136,7 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
 		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
-		e.isDirty = e.DelayLegacyDeadline(x.now.legacyDelay)
+		e.isDirty = x.convertStoredDeadline(&e.Record)
 		e.isReportedPresent = e.HasValue
 		if e.Type != rowformat.TypeString && !x.isReading {
 			e.tracked = x.trackCollection(e, e.Type, e.Value)

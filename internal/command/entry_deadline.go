@@ -46,6 +46,9 @@ func (e *entry) ApplyDeadlineOptions(i *registry.Instruction) {
 	case i.HasOption(registry.OptionExpiry):
 		x.setDeadline(e, i.GetDeadline(x.now.latest, x.now.unixOffset))
 		e.Provisional = getProvisional(i, x.now)
+		if i.HasOption(registry.OptionAbsolute) && x.GetClusterVersion() >= 2 {
+			e.HasAbsoluteDeadline, e.UnixOffset = true, x.now.unixOffset
+		}
 		e.markModified()
 		e.ReportEvent(feed.ClassGeneric, "expire")
 	}
@@ -94,6 +97,12 @@ func (e *entry) MarkWatched() []byte {
 // setDeadline replaces the deadline by a final one, and invalidates no WATCH.
 func (x *executor) setDeadline(e *entry, deadline order.Milliseconds) {
 	e.Deadline, e.Provisional, e.HasLegacyDeadline, e.isDirty = deadline, rowformat.ProvisionalDeadline{}, !x.program.isTimeBounded, true
+	e.HasAbsoluteDeadline, e.UnixOffset = false, 0
+}
+
+// convertStoredDeadline gives a legacy or absolute deadline its present cluster time, and reports whether that changed the record.
+func (x *executor) convertStoredDeadline(stored *rowformat.Record) bool {
+	return stored.DelayLegacyDeadline(x.now.legacyDelay) || stored.RebaseDeadline(x.now.unixOffset, x.now.hasPendingStep)
 }
 
 // RemoveDeadline drops the deadline and the refunds, and reports whether there were any.

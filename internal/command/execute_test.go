@@ -118,10 +118,10 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET a 1")
 	for _, value := range database.state.Rows {
-		value[0] += 5 << 4
+		value[0] += 7 << 4
 	}
 	before := database.state.Clone()
-	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 6; this binary reads version 5")
+	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 8; this binary reads version 7")
 	operation := compileLine(t, "SET b 1")
 	operation.Payload[0] = 15 << 4
 	if _, _, err := command.Execute(database.state, order.Position{}, operation.Keys, operation.Payload, true); err == nil ||

@@ -84,7 +84,7 @@ func TestInvalidRowsAreRefused(t *testing.T) {
 	for expected, row := range map[string]rowformat.Row{
 		"names no record": {StorageKey: []byte("x12345678"), Value: valid.Value},
 		"another key":     {StorageKey: append(valid.Clone().StorageKey, 'b'), Value: valid.Value},
-		"format version":  {StorageKey: valid.StorageKey, Value: []byte{0x70}},
+		"format version":  {StorageKey: valid.StorageKey, Value: []byte{0x80}},
 	} {
 		if _, err := command.CompileRows([]rowformat.Row{row}, command.RowOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("row %q: error %v, expected %q", row, err, expected)

@@ -158,6 +158,6 @@ func (x *executor) hasLiveValue(encoded []byte) bool {
 func (x *executor) decodeLiveType(encoded []byte) (valueType rowformat.ValueType, isLive bool) {
 	var stored rowformat.Record
 	x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded))
-	stored.DelayLegacyDeadline(x.now.legacyDelay)
+	x.convertStoredDeadline(&stored)
 	return stored.Type, stored.HasValue && !stored.IsExpired(x.now.earliest)
 }

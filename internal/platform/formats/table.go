@@ -21,7 +21,7 @@ var (
 	Payload = New("payload", 3, 8, 9)
 
 	// The highest version of each kind of row. A restore refuses a higher one.
-	RecordRow  = New("record row", 1, 5)
+	RecordRow  = New("record row", 1, 5, 7)
 	TokenRow   = New("token row", 1, 3)
 	GarbageRow = New("garbage row", 1, 1)
 	HorizonRow = New("horizon row", 1, 1)

@@ -8,7 +8,7 @@ import (
 
 func TestClusterVersionBoundsRowFormats(t *testing.T) {
 	for kind, highestVersion := range map[byte]uint8{
-		RowRecord: collectionRecordVersion, RowToken: ownedTokenVersion, RowCompactToken: ownedTokenVersion,
+		RowRecord: absoluteCollectionRecordVersion, RowToken: ownedTokenVersion, RowCompactToken: ownedTokenVersion,
 		RowGarbage: rowVersion, RowHorizon: rowVersion,
 	} {
 		for formatVersion := uint8(rowVersion); formatVersion <= highestVersion+1; formatVersion++ {

@@ -52,7 +52,7 @@ func (r Row) IsKey() bool { return r.hasRecordFlag(recordHasValue) }
 
 // IsCollection reports whether the row is the record of a collection.
 func (r Row) IsCollection() bool {
-	return r.IsKey() && codec.HasVersion(r.Value, collectionRecordVersion)
+	return r.IsKey() && (codec.HasVersion(r.Value, collectionRecordVersion) || codec.HasVersion(r.Value, absoluteCollectionRecordVersion))
 }
 
 // HasRefunds reports whether the row holds a key with an ONEXPIRE refund.

@@ -28,8 +28,11 @@ type Record struct {
 	Deadline order.Milliseconds
 	// HasLegacyDeadline is explained in legacy_deadline.go.
 	HasLegacyDeadline bool
-	Provisional       ProvisionalDeadline
-	Refunds           []StoredRefund
+	// With HasAbsoluteDeadline, a client has set the Unix time Deadline + UnixOffset.
+	HasAbsoluteDeadline bool
+	UnixOffset          order.Milliseconds
+	Provisional         ProvisionalDeadline
+	Refunds             []StoredRefund
 	// WatchMarker encodes the position of the first WATCH since the last modification, if any.
 	WatchMarker []byte
 	// Tombstone is the deadline at which the key last expired, or zero. See rules T10 to T12.
@@ -46,6 +49,9 @@ const (
 	IncarnationRecordVersion = 4
 	// collectionRecordVersion is IncarnationRecordVersion with a type after the incarnation. No string has it.
 	collectionRecordVersion = 5
+	// These are IncarnationRecordVersion and collectionRecordVersion with UnixOffset in place of the provisional deadline.
+	absoluteRecordVersion           = 6
+	absoluteCollectionRecordVersion = 7
 )
 
 // The flags in the first byte of a record.
@@ -81,7 +87,11 @@ func serializeRecord(c *codec.Coder, r *Record) {
 	version := uint8(rowVersion)
 	switch input := c.GetBytes(); {
 	case c.IsDecoding() && len(input) > 0:
-		version = min(max(input[0]>>4, rowVersion), collectionRecordVersion)
+		version = min(max(input[0]>>4, rowVersion), absoluteCollectionRecordVersion)
+	case r.HasAbsoluteDeadline && r.Type != TypeString:
+		version = absoluteCollectionRecordVersion
+	case r.HasAbsoluteDeadline:
+		version = absoluteRecordVersion
 	case r.Type != TypeString:
 		version = collectionRecordVersion
 	case r.Incarnation != 0 || slices.ContainsFunc(r.Refunds, StoredRefund.IsBound):
@@ -98,13 +108,16 @@ func serializeRecord(c *codec.Coder, r *Record) {
 		codec.Signed(c, &r.Tombstone, 0)
 	}
 	if version >= IncarnationRecordVersion {
-		if codec.Unsigned(c, &r.Incarnation); version == collectionRecordVersion {
+		if codec.Unsigned(c, &r.Incarnation); version == collectionRecordVersion || version == absoluteCollectionRecordVersion {
 			serializeCollectionType(c, &r.Type)
 		}
 	}
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.Deadline, 0)
-		if r.HasLegacyDeadline = version == rowVersion; !r.HasLegacyDeadline {
+		r.HasLegacyDeadline, r.HasAbsoluteDeadline = version == rowVersion, version == absoluteRecordVersion || version == absoluteCollectionRecordVersion
+		if r.HasAbsoluteDeadline {
+			codec.Signed(c, &r.UnixOffset, 0)
+		} else if !r.HasLegacyDeadline {
 			serializeProvisional(c, &r.Provisional)
 		}
 	}

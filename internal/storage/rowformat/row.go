@@ -74,7 +74,8 @@ func (r Row) Validate() error {
 
 // ConvertToUnixTime returns a stored row as a backup has it. unixOffset is that of order.Interval.
 func (r Row) ConvertToUnixTime(unixOffset time.Duration) Row {
-	return r.ShiftTimes(order.ConvertDuration(unixOffset))
+	offset := order.ConvertDuration(unixOffset)
+	return r.rebaseDeadline(offset).ShiftTimes(offset)
 }
 
 // ShiftTimes returns the row with offset added to each instant. It returns a deletion or a malformed row unchanged.
@@ -102,6 +103,7 @@ func (r Row) ShiftTimes(offset order.Milliseconds) Row {
 	if serializeRow(decoder); decoder.Finish() != nil {
 		return r
 	}
+	stored.UnixOffset -= offset // An absolute deadline keeps its Unix time.
 	token.TimeShift += token.CreatedAt.ShiftBy(offset) - token.CreatedAt
 	for _, instant := range [...]*order.Milliseconds{&garbage.StagingDeadline, &stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon} {
 		*instant = instant.ShiftBy(offset)

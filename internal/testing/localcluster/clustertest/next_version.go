@@ -25,7 +25,7 @@ var nextVersionEdits = map[string][]struct{ original, replacement string }{
 	"command/entry.go":             {{"markModified() {", "markModified() { e.countRevision();"}},
 	"storage/rowformat/record.go": {
 		{"type Record struct {", "type Record struct { Revision uint64;"},
-		{"rowVersion), collectionRecordVersion)", "rowVersion), revisionRecordVersion); case r.Revision != 0 && r.Type == TypeString: version = revisionRecordVersion"},
+		{"rowVersion), absoluteCollectionRecordVersion)", "rowVersion), revisionRecordVersion); case r.Revision != 0 && r.Type == TypeString: version = revisionRecordVersion"},
 		{"if version >= TombstoneRecordVersion {", "if version == revisionRecordVersion { codec.Unsigned(c, &r.Revision) }; if version >= TombstoneRecordVersion {"},
 	},
 }

@@ -1,4 +1,4 @@
 package rowformat
 
 // revisionRecordVersion is IncarnationRecordVersion with Record.Revision after the first byte.
-const revisionRecordVersion = collectionRecordVersion + 1
+const revisionRecordVersion = absoluteCollectionRecordVersion + 1
