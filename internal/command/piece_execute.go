@@ -8,7 +8,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // Every participant runs the whole program in rounds. Each run reads the first rounds of all inputs, so it is the same at
@@ -28,7 +27,7 @@ func ExecutePiece(state State, position order.Position, declared []order.KeyHash
 		return order.PieceResult{}, err
 	}
 	run := pieceRun{piece: decoded, position: position, eventState: state}
-	run.addTimeBounds(decoded.encodedTimeBounds)
+	run.selectTimeBounds(decoded.encodedTimeBounds)
 	run.state = pieceState{State: state, header: &run.pieceHeader, declared: sortDistinct(slices.Clone(declared)), rows: map[string]inputRow{}}
 	accesses := newAccessLog(state, payload)
 	if accesses != nil {
@@ -101,10 +100,11 @@ func (r *pieceRun) hasDecisiveToken(input []inputRound) bool {
 // addRounds adds the rounds in [start, end) of each participant to the state.
 func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
 	if start == 0 && end > 0 {
-		r.version = 0
+		encodedTimeBounds := make([][]byte, 0, 8)
 		for _, input := range rounds {
-			r.addTimeBounds(input[0].encodedTimeBounds)
+			encodedTimeBounds = append(encodedTimeBounds, input[0].encodedTimeBounds)
 		}
+		r.selectTimeBounds(encodedTimeBounds...)
 	}
 	for _, input := range rounds {
 		for index := start; index < end; index++ {
@@ -118,19 +118,6 @@ func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
 		}
 	}
 }
-
-// addTimeBounds keeps the highest payload version, and the first closed interval or else the first interval. Each was read between
-// the transaction's request and its reply, and was confirmed like that of any committed proposal.
-func (r *pieceRun) addTimeBounds(encoded []byte) {
-	var added interval
-	serializeTimeBounds(codec.NewDecoder(encoded), &added)
-	if r.version == 0 || added.isClosed() && !r.timeBounds.isClosed() {
-		r.timeBounds = added
-	}
-	r.version = max(r.version, encoded[0]>>4)
-}
-
-func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }
 
 // acquireExecutor returns an executor of the transaction on the inputs so far. The caller must return it to its pool, after an error too.
 func (r *pieceRun) acquireExecutor() (*executor, error) {
@@ -177,6 +164,8 @@ func (r *pieceRun) runProgram(roundCount int) (reply []byte, err error) {
 	case isFirstRound:
 		s.nextRound = inputRound{flags: roundIsFirst, encodedTimeBounds: r.encodedTimeBounds}
 		x.readFirstRound(&s.nextRound)
+	case x.now.isConflicting && x.program.needsLatest():
+		x.reply.WriteConstant(replyConflictingTimes)
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
 	default:

@@ -47,14 +47,15 @@ type interval struct {
 	earliest, latest, legacyDelay, unixOffset order.Milliseconds
 	hasPendingStep                            bool
 	uptime                                    order.Uptime
-	// boundTime is not part of time bounds.
-	boundTime func(order.Uptime) order.Timestamp
+	// These two are not part of time bounds. isConflicting means that the participants' cluster times differ (rule S10).
+	boundTime     func(order.Uptime) order.Timestamp
+	isConflicting bool
 }
 
 func convertInterval(now order.Interval) interval {
 	return interval{
 		order.ConvertTimestamp(now.Earliest), order.ConvertTimestamp(now.Latest), order.ConvertDuration(now.LegacyDelay), order.ConvertDuration(now.UnixOffset),
-		now.HasPendingStep, now.Uptime, now.BoundTime,
+		now.HasPendingStep, now.Uptime, now.BoundTime, false,
 	}
 }
 

@@ -27,9 +27,10 @@ const (
 	maxProvisionalLookups = 4096
 )
 
-// raiseInterval moves the interval past a deadline that another proposal has found to be in the past.
+// raiseInterval moves the interval past a deadline that another proposal has found to be in the past. If the participants'
+// times conflict, it may not have passed in the others.
 func (x *executor) raiseInterval(tombstone order.Milliseconds) {
-	if tombstone != 0 && tombstone >= x.now.earliest {
+	if tombstone != 0 && tombstone >= x.now.earliest && !x.now.isConflicting {
 		x.now.earliest, x.now.latest = tombstone+1, max(x.now.latest, tombstone+1)
 	}
 }

@@ -1,0 +1,61 @@
+package command_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// runWithPartnerLead runs line on two participants, the second of which has a cluster time that is lead ahead.
+func (d *database) runWithPartnerLead(line string, lead time.Duration) string {
+	operation, err := command.Compile(commandtest.SplitArguments(line), d.options)
+	testutil.RequireNoError(d.t, err)
+	pieces := d.buildPieces(operation)
+	d.now = d.now.Add(lead)
+	partnerPieces := d.buildPieces(operation)
+	d.now = d.now.Add(-lead)
+	return string(d.exchangeInputs([]command.Operation{pieces[0], partnerPieces[1]})[0].Reply)
+}
+
+func TestHoldAcrossPartitionsEndsEarlyInNeitherClusterTime(t *testing.T) {
+	d := newPartitionedDatabase(t, 3)
+	d.runWithPartnerLead("MSETEX 2 a 1 b 1 PX 1000", 900*time.Millisecond)
+	d.runScript("advance 1900ms \n EXISTS a b => :2 \n advance 1ms \n EXISTS a b => :0")
+}
+
+func TestConflictingClusterTimesRefuseOnlyTransactionsThatStoreATime(t *testing.T) {
+	for _, lead := range []time.Duration{20 * time.Second, -20 * time.Second} {
+		d := newPartitionedDatabase(t, 3)
+		for _, line := range []string{"MSETEX 2 a 1 b 1 EX 15", "MSETEX 2 a 1 b 1 EXAT 2000000100"} {
+			if reply := d.runWithPartnerLead(line, lead); !strings.HasPrefix(reply, "-NOQUORUM") || !strings.Contains(reply, "accept-time") {
+				t.Errorf("%s with lead %v replied %q; expected a refusal that names accept-time", line, lead, reply)
+			}
+		}
+		d.runScript("EXISTS a b => :0")
+		if reply := d.runWithPartnerLead("MSET a 1 b 1", lead); reply != "+OK\r\n" {
+			t.Errorf("MSET with lead %v replied %q; expected OK", lead, reply)
+		}
+	}
+}
+
+// The key b is in the first partition, whose time is behind.
+func TestTombstoneOfLaterClusterTimeEndsNoHold(t *testing.T) {
+	d := newPartitionedDatabase(t, 3)
+	d.runScript("SET b held EX 5 \n SET a held EX 10 \n advance 11s \n GET a => nil")
+	d.now = d.now.Add(-11 * time.Second)
+	if reply := d.runWithPartnerLead("MSETNX a 1 b 1", 11*time.Second); reply != ":0\r\n" {
+		t.Errorf("MSETNX replied %q; expected 0", reply)
+	}
+}
+
+func TestFirstClusterVersionUsesFirstIntervalOfPieces(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
+	d := newPartitionedDatabase(t, 3)
+	d.version = 8
+	d.runWithPartnerLead("MSETEX 2 a 1 b 1 EX 15", 20*time.Second)
+	d.runScript("TTL a => :15")
+}
