@@ -25,6 +25,8 @@ type Interval struct {
 	HasPendingStep bool
 	// IsEarliestUnconfirmed means that a rebooted majority may have dated rows by an earlier time than Earliest (rule S8).
 	IsEarliestUnconfirmed bool
+	// HasAgreedPeer means that the interval is open and the node lacks a holdover, which a peer has. That peer knows the time better.
+	HasAgreedPeer bool
 }
 
 // Uptime names an instant by the monotonic clock of a process.

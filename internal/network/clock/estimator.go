@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -56,6 +57,7 @@ func newEstimator(cluster *config.Cluster, self config.NodeID, peers []config.No
 
 // setPeers keeps the measurements of the peers that remain, and returns the new ones.
 func (e *estimator) setPeers(cluster *config.Cluster, peers []config.NodeID) (addedPeers []config.NodeID) {
+	e.clock.maxClockError = cluster.MaxClockError
 	previous := e.peersByID
 	e.peers, e.peersByID = nil, map[config.NodeID]*peerState{}
 	for _, id := range peers {
@@ -182,8 +184,14 @@ func (e *estimator) readInterval(now reading) order.Interval {
 	interval.LegacyDelay, interval.UnixOffset, interval.HasPendingStep = e.legacyDelay, e.acceptance.UnixOffset, e.pendingStep != 0
 	if interval.Latest.Sub(interval.Earliest) > e.interval.getClosedWidth() {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
+		interval.HasAgreedPeer = !e.interval.holdover.isKnown && e.hasPeerWithHoldover(now)
 	}
 	return interval
+}
+
+func (e *estimator) hasPeerWithHoldover(now reading) bool {
+	peers := e.selectPeers(now)
+	return slices.ContainsFunc(peers[:], func(peer *peerState) bool { return peer != nil && peer.lastProbe.holdover.isKnown })
 }
 
 func (e *estimator) adjustClock(now reading) {
@@ -192,6 +200,9 @@ func (e *estimator) adjustClock(now reading) {
 		if peer != nil {
 			otherSites = append(otherSites, peer.getSiteClocks())
 		}
+	}
+	if interval := e.readInterval(now); interval.IsClosed() && !interval.IsEarliestUnconfirmed {
+		e.clock.stepToLowerEnd(now.monotonic, interval.Earliest)
 	}
 	e.clock.adjustOffset(now, otherSites)
 }

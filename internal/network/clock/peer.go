@@ -103,7 +103,12 @@ func (p *peerState) isSteady() bool {
 // getSiteClocks returns the peer's clocks as offsets from this node's monotonic clock.
 func (p *peerState) getSiteClocks() siteClocks {
 	sendTime := p.lastProbe.sendTime.monotonic - p.monotonicOffset
+	var excessDelay time.Duration
+	if p.delay.roundTrip > maxRoundTrip*5/4 {
+		excessDelay = p.delay.roundTrip / 2
+	}
 	return siteClocks{
+		excessDelay:    excessDelay,
 		wallOffset:     time.Duration(p.lastProbe.sendTime.wall) - sendTime,
 		protocolOffset: time.Duration(p.lastProbe.protocolTime) - sendTime,
 		isSynchronized: p.lastProbe.protocolTime != 0,

@@ -16,6 +16,9 @@ const (
 	siteSlewDivisor = 20
 	// stepThreshold is how far another protocol clock must be ahead for this one to step forward.
 	stepThreshold = 250 * time.Millisecond
+	// wallTolerance is how far the median protocol clock may be from an agreeing majority of the wall clocks. Further
+	// off, each clock approaches those by 1/siteSlewDivisor.
+	wallTolerance = 4 * siteTolerance
 )
 
 // siteClocks holds estimates of another site's clocks, as offsets from this node's monotonic clock.
@@ -24,6 +27,8 @@ type siteClocks struct {
 	// protocolOffset is valid if isSynchronized.
 	protocolOffset time.Duration
 	isSynchronized bool
+	// excessDelay is the part of protocolOffset that assumes an equal split of an unsupported round trip.
+	excessDelay time.Duration
 }
 
 // protocolClock timestamps proposals and closes. Nothing expires by it, so it only needs to agree with the others.
@@ -34,6 +39,9 @@ type siteClocks struct {
 type protocolClock struct {
 	siteCount      int
 	isSynchronized bool
+	// maxClockError, unless zero, is that of local reads. Those need the clock near the true time, and so do transactions,
+	// since it then follows no partner's.
+	maxClockError time.Duration
 
 	baseOffset  time.Duration
 	correction  time.Duration
@@ -70,25 +78,48 @@ func (c *protocolClock) adjustOffset(now reading, otherSites []siteClocks) {
 		return
 	}
 	wallOffsets := []time.Duration{now.getWallOffset()}
-	var protocolOffsets []time.Duration
+	var protocolOffsets, startOffsets []time.Duration
 	for _, site := range otherSites {
 		wallOffsets = append(wallOffsets, site.wallOffset)
 		if site.isSynchronized {
-			protocolOffsets = append(protocolOffsets, site.protocolOffset)
+			protocolOffsets, startOffsets = append(protocolOffsets, site.protocolOffset), append(startOffsets, site.protocolOffset-site.excessDelay)
 		}
 	}
 	switch {
 	case !c.isSynchronized && len(protocolOffsets) > 0:
-		c.setOffset(now.monotonic, computeMedian(protocolOffsets))
+		c.setOffset(now.monotonic, computeMedian(startOffsets)) // A start that is too late would make every peer step.
 	case !c.isSynchronized:
 		c.setOffset(now.monotonic, computeMedian(wallOffsets))
 	case 1+len(protocolOffsets) >= majority:
 		offset := c.getOffset(now.monotonic)
-		if median := computeMedian(append(protocolOffsets, offset)); (median - offset).Abs() > siteTolerance {
+		median, wallMedian := computeMedian(append(protocolOffsets, offset)), computeMedian(wallOffsets)
+		switch {
+		case (median-wallMedian).Abs() > wallTolerance && c.hasAgreeingMajority(wallOffsets):
+			c.startSlew(now.monotonic, offset, wallMedian, siteSlewDivisor)
+		case (median - offset).Abs() > siteTolerance:
 			c.startSlew(now.monotonic, offset, median, siteSlewDivisor)
-		} else {
-			c.startSlew(now.monotonic, offset, min(max(computeMedian(wallOffsets), median-siteTolerance), median+siteTolerance), wallSlewDivisor)
+		default:
+			c.startSlew(now.monotonic, offset, min(max(wallMedian, median-siteTolerance), median+siteTolerance), wallSlewDivisor)
 		}
+	}
+}
+
+// hasAgreeingMajority reports whether the wall clocks of a majority of all sites agree within maxClockError. Those include
+// a right clock and the median of sortedOffsets.
+func (c *protocolClock) hasAgreeingMajority(sortedOffsets []time.Duration) bool {
+	majority := knowledge.GetMajority(c.siteCount)
+	for first := 0; c.maxClockError != 0 && first+majority <= len(sortedOffsets); first++ {
+		if sortedOffsets[first+majority-1]-sortedOffsets[first] <= 2*c.maxClockError+wallTolerance {
+			return true
+		}
+	}
+	return false
+}
+
+// stepToLowerEnd steps a clock forward that must be near the true time, if that has certainly passed it by stepThreshold.
+func (c *protocolClock) stepToLowerEnd(monotonic time.Duration, lowerEnd order.Timestamp) {
+	if c.maxClockError != 0 && c.isSynchronized && lowerEnd.Sub(c.readTime(monotonic)) > stepThreshold {
+		c.setOffset(monotonic, time.Duration(lowerEnd)-monotonic)
 	}
 }
 

@@ -90,6 +90,16 @@ func (e *estimator) confirmSnapshot(snapshot *uptimeSnapshot, now reading) bool 
 	return hasMajority
 }
 
+// confirmClosedSnapshot is confirmSnapshot, but withdraws snapshot.latest if the interval has opened since. A clock that is
+// far ahead then counts, and a settlement would make its error final (rule T6).
+func (e *estimator) confirmClosedSnapshot(snapshot *uptimeSnapshot, now reading) bool {
+	isConfirmed := e.confirmSnapshot(snapshot, now)
+	if isConfirmed && !e.readInterval(now).IsClosed() {
+		snapshot.latest = 0
+	}
+	return isConfirmed
+}
+
 // BoundTime returns a time that is not before a past instant, or zero unless the interval is closed. It is within
 // about a round trip of the instant if this node has probed its process, and otherwise the present. It does not
 // allow for a freeze of this node's clocks, so no deadline may be set from it.
@@ -108,7 +118,7 @@ func (m *Monitor) SnapshotAges() func(order.Uptime) time.Duration {
 }
 
 // ConfirmBounds probes the peers, and returns a function like BoundTime for the instants before this call, which
-// holds after a freeze too. That function returns zero if no majority replied within disagreementTimeout.
+// holds after a freeze too. That function returns zero if no majority replied within disagreementTimeout, or the interval has opened.
 func (m *Monitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp {
 	m.mutex.Lock()
 	snapshot := m.estimator.takeSnapshot(m.readClocks())
@@ -119,7 +129,7 @@ func (m *Monitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Ti
 	if err := timer.PollUntil(ctx, confirmationPollInterval, func() (bool, error) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		return m.estimator.confirmSnapshot(&snapshot, m.readClocks()), nil
+		return m.estimator.confirmClosedSnapshot(&snapshot, m.readClocks()), nil
 	}); err != nil {
 		snapshot.latest = 0
 	}
