@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
@@ -41,9 +42,10 @@ func (p *Partition) runSweeper(ctx context.Context) {
 	defer stopPageSweeper()
 	var adopter slotAdopter
 	defer adopter.running.Wait()
+	isTokenClockStarted := false
 	for rowLimit, proposedLimit := sweepRowLimit, sweepRowLimit; ; {
 		ticks := ticker.C
-		if !p.GetStatus().ShouldSweep {
+		if !p.GetStatus().ShouldSweep && isTokenClockStarted {
 			ticks = nil // A ticker without a receiver wakes no thread.
 		}
 		select {
@@ -52,9 +54,13 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		case <-ticks:
 		case <-p.sweepRequests:
 		}
-		watchdog.RecordProgress()
+		// An open interval delays expiry, so the watchdog then hands the role on if a peer knows the time better.
+		if !p.options.Monitor.ReadInterval().HasAgreedPeer {
+			watchdog.RecordProgress()
+		}
 		status := p.GetStatus()
 		if !status.ShouldSweep {
+			isTokenClockStarted = isTokenClockStarted || p.updateTokenClock().Earliest != 0
 			continue
 		}
 		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
@@ -62,7 +68,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		}
 		adopter.adoptImportedSlots(ctx, p)
 		owned := status.Configuration.Ownership.GetOwnedSlots()
-		now := p.options.Monitor.ReadInterval()
+		now := p.updateTokenClock()
 		operations := p.options.Machine.CollectExpired(now.Earliest, owned, rowLimit)
 		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, rowLimit)...)
 		if p.GetStatus().Configuration.IsRestoring() { // A restore resumes from its tokens, however old they are.
@@ -85,6 +91,15 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		}
 		proposedLimit, rowLimit = rowLimit, adjustRowLimit(proposedLimit, time.Since(waitStart))
 	}
+}
+
+// updateTokenClock returns the interval that it has passed to the machine, if that has a lower end.
+func (p *Partition) updateTokenClock() order.Interval {
+	now := p.options.Monitor.ReadInterval()
+	if now.Earliest != 0 {
+		p.options.Machine.UpdateTokenClock(now.Earliest, p.options.Monitor.ReadUptime(), p.options.Cluster.TokenRetention)
+	}
+	return now
 }
 
 func claimSlots(operations []command.Operation, owned slotmap.Table) []command.Operation {
@@ -117,7 +132,7 @@ func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Op
 			}
 			p.proposeSweep(operation, false, func(result replica.Result) {
 				window.answers <- sweepAnswer{cost, p.getSweepCostLimit()}
-				watchdog.RecordAttempt(isSweepAnswered(result))
+				watchdog.RecordAttempt(isSweepAnswered(result) && !p.options.Monitor.ReadInterval().HasAgreedPeer)
 			})
 		}
 	}

@@ -41,7 +41,11 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	repairs := s.collectRepairs()
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
 	operations := command.CollectExpired(&refunds, index, now, limit)
-	return slices.Concat(repairs, operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount), m.collectTokenBound(now))
+	operations = append(operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount)...)
+	if s.tokenDelay > 0 { // Few tokens have a row in the index, so those wait until the delay has ended.
+		operations = slices.DeleteFunc(operations, command.IsTokenSweep)
+	}
+	return slices.Concat(repairs, operations, m.collectTokenBound(now.Add(-s.tokenDelay)))
 }
 
 // CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond
@@ -91,6 +95,8 @@ type sweepState struct {
 	collected        collectedRows
 	resolvedValues   []byte // a buffer
 	boundCollectedAt order.Timestamp
+	tokenClock       tokenClock
+	tokenDelay       time.Duration // of tokenClock behind now
 	elapsedSearch    command.ElapsedSearch
 	garbageSearch    command.GarbageSearch
 
