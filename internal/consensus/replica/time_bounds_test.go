@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/peerdelay"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // timeBoundsMachine appends time bounds to each proposed payload, and defers it while time bounds is empty.
@@ -107,8 +109,8 @@ func TestAcceptorWaitsForTimeBoundsWitnesses(t *testing.T) {
 }
 
 // Of seven sites, 0 and 1 have frozen, 2 and 3 reject the time bounds of site 0, and the rest are silent.
-// Those may have accepted them, so the seal must commit.
-func TestSealCommitsOutdatedTimeBoundsOnlyWithASecondWrongClock(t *testing.T) {
+// The census cannot rule out that those have accepted them, so it commits a hold that ends early.
+func TestSealCommitsNoOutdatedTimeBoundsWithASecondWrongClock(t *testing.T) {
 	const siteCount = 7
 	template := scheme.Scheme{Roles: make([]scheme.Role, siteCount)}
 	s := newEpoch(&Configuration{Epoch: 1, Plan: Plan{Scheme: template.DeriveFallback(knowledge.NewFullSiteSet(siteCount))}}).getStream(0, mainLane)
@@ -118,9 +120,15 @@ func TestSealCommitsOutdatedTimeBoundsOnlyWithASecondWrongClock(t *testing.T) {
 	}
 	p := proposal{timestamp: 1, stream: s, sequence: 1, needsTimeBoundsWitnesses: true, voteExceptions: voteExceptions{rejected: knowledge.NewSiteSet(2, 3)}}
 	census := knowledge.Quorum{Sites: members, Verified: members}
-	requireCondition(t, p.decideByCensus(census, nil) == knowledge.VerdictCommit, "the census commits time bounds that a second frozen site has checked")
+	verdict := p.decideByCensus(census, nil)
 	p.rejected = knowledge.NewSiteSet(1, 2, 3)
 	requireCondition(t, p.decideByCensus(census, nil) == knowledge.VerdictAbort, "the census aborts the time bounds of one frozen site")
+	knownissue.ExpectFailure(t, func() error {
+		if verdict != knowledge.VerdictAbort {
+			return errors.New("the census does not abort time bounds that only a second frozen site has checked")
+		}
+		return nil
+	})
 }
 
 // getTimeBoundsMargin returns that of site 0, whose round trips to the other sites are 200 and 400 ms.

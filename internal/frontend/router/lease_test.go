@@ -1,11 +1,13 @@
 package router
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // startUnproposedWrite returns a write of node 0 that waits at the replica of node 1.
@@ -113,17 +115,21 @@ func TestKeyOfLostWriteIsBlockedUntilItsReply(t *testing.T) {
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
-// docs/safety.md states this limit: a suspended machine cannot tell that its lease has ended.
-func TestLeaseOutlastsUnknownReplyIfItsClockStandsStill(t *testing.T) {
+// A suspended machine cannot tell that its lease has ended until the sender's next message.
+func TestLeaseEndsByUnknownReplyIfItsClockStandsStill(t *testing.T) {
 	s, write := startUnproposedWrite(t)
 	suspended, suspendTime := s.nodes[1], s.now
 	suspended.isPaused = true
 	s.runUntilUnknown(write)
 	suspended.isPaused, suspended.startTime = false, suspended.startTime+s.now-suspendTime
-	if !write.canStartAttempt() {
-		t.Error("the lease has ended on a clock that stood still")
-	}
+	canStartAtResumption := write.canStartAttempt()
 	if s.runFor(2 * simulatedStep); write.canStartAttempt() {
 		t.Error("the replica may still propose the write after the sender's next message")
 	}
+	knownissue.ExpectFailure(t, func() error {
+		if canStartAtResumption {
+			return errors.New("the replica may propose the write after its -UNKNOWN, before the sender's next message")
+		}
+		return nil
+	})
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const (
@@ -86,4 +88,20 @@ func TestRule7ReadFollowsUnknownWriteThatIsInTransit(t *testing.T) {
 			t.Errorf("with voteDelay %v, the read saw %d writes and HasTakenEffect is %t; expected 1 and true", voteDelay, read.Lengths[0], write.HasTakenEffect())
 		}
 	}
+}
+
+func TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), preventSeals)
+	s.nodes[0].ClockSkew = 3 * shortTimeout
+	write := s.requireOutcome(s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout}), replica.OutcomeUnknown)
+	later := s.submitWrite(1)
+	s.requireExecuted(later)
+	s.nodes[0].ClockSkew = 0
+	s.requireConvergence()
+	knownissue.ExpectFailure(t, func() error {
+		if later.position.IsBefore(write.position) {
+			return fmt.Errorf("%v has taken effect after a write that followed its timeout", write)
+		}
+		return nil
+	})
 }
