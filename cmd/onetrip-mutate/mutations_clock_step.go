@@ -179,4 +179,7 @@ var clockStepMutations = []mutation{
 	{"rule T6: a settlement is confirmed by an open interval", "network/clock/uptime.go",
 		"isConfirmed && !e.readInterval(now).IsClosed()", "false",
 		"network/clock.TestSnapshotIsNotConfirmedByWrongClockOnceIntervalOpens"},
+	{"sweep: a coordinator with an open interval keeps its role", "partition/sweep.go",
+		"if !p.options.Monitor.ReadInterval().HasAgreedPeer {", "if true {",
+		"partition.TestCoordinatorWithoutAgreedTimeResigns"},
 }

@@ -27,7 +27,7 @@ In run A, the token is committed by 2, and the hold has expired by 4. In run B t
 | 2 and 4 | A seal that dates the hold anew makes it an hour late in run A, and changes a deadline that the client has read. Sites b and c may have executed it, so their rows would differ. Every ordinary failover would prolong its holds in flight |
 | 3 | A census that waits for f checks stops the whole partition whenever f sites fail with a hold in flight |
 
-`TestSealCommitsNoStampOfTwoFrozenSites` is expected to fail.
+`TestSealCommitsNoOutdatedTimeBoundsWithASecondWrongClock` is expected to fail.
 
 ## Most wall clocks step ahead
 

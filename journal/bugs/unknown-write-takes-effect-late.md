@@ -81,4 +81,4 @@ Commands that were already [pipelined](unknown-write-overwrites-pipelined-write.
 `clients.TestUnknownWriteDoesNotOverwriteLaterWrite` failed in the first round of each of four runs without the fix, and passed ten runs with it. `router.TestWriteAtPausedNodeIsAbandonedFromItsUnknownReplyOn` and
 `replica.TestRule7AbandonedRequestIsNotProposed` are deterministic. So are `router.TestUnknownWriteIsNotProposedAfterOneSidedDisconnection`, its neighbours,
 `sim.TestRule7DelegateVoidsWriteAfterItsDeadline` and `TestRule7NoAttemptHasTimestampBeyondItsDeadline`. The router's simulation checks every `-UNKNOWN`, also under random faults.
-`router.TestLeaseOutlastsUnknownReplyIfItsClockStandsStill` shows the limit.
+`router.TestLeaseEndsByUnknownReplyIfItsClockStandsStill` is expected to fail. [Two more gaps](unknown-write-follows-later-commands.md) were found later.

@@ -1,0 +1,43 @@
+# An `-UNKNOWN` write followed later commands, with right clocks
+
+Row L2: `unknown_write_follows_future_piece` and `read_overtakes_unknown_write`. A model tester found both.
+
+| Symptom | Cause |
+| --- | --- |
+| A write that got `-UNKNOWN` overwrote one that was sent and acknowledged afterwards | The deadline was compared with the clock, the offset and the lead. But a proposal gets a timestamp above its stream's horizon, which a piece had put a second ahead |
+| A `GET` after the `-UNKNOWN` returned null, and the write then committed | A barrier names only what a majority holds. The attempt was still in transit |
+
+## Fix
+
+The origin compares the final timestamp with the deadline, on every lane, and voids a late proposal by rule 8. The client's site also includes the horizon that it knows, so it usually refuses instead.
+
+A write's timestamp must be 250 ms before its deadline. A client's barrier read waits until every stream's horizon is at most 250 ms older than the barrier, and then for the proposals on its keys up to there.
+So the read waits for the same evidence as a later write, which every census respects. Nothing is stored or sent for this, so it applies once both nodes run this release.
+
+The replica also keeps a router's deadline by its protocol clock. After a freeze of its machine, the step of that clock ends the retries. That is a part of row L13.
+
+## Cost
+
+No attempt of a write starts in the last 250 ms, so such a write gets `-NOQUORUM`. A read waits longer only while a site's closes are more than 250 ms and the barrier's round trip late, as writes then do.
+A reader whose protocol clock is ahead by more than that waits for the difference.
+
+## Options that I rejected, by reasoning
+
+| Option | Gap |
+| --- | --- |
+| Send `-UNKNOWN` only once a majority holds or excludes the attempt | A site that is cut off must still reply, and so must a router whose replica has failed |
+| Voters reject a proposal after its deadline | It needs a new field. A census that has not logged those rejections still commits the proposal |
+
+My first version applied the protocol clock's deadline and the wait to every request. Over a dozen unit tests failed, whose harness advances that clock by minutes. Both now apply only to a request with a router's deadline, which also keeps backups and slot moves independent of clocks.
+
+## What remains
+
+A write from a site whose protocol clock is ahead can still follow a later command, as [argued before](unknown-write-takes-effect-late.md#why-the-rest-has-no-fix). So can one that a frozen node reads from its socket just after its clock has stepped.
+Acceptors could reject an old echo of their own clock, but the census has the gap of the table above. I did not build that.
+`TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead` and `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` are expected to fail.
+
+A read covers the epochs that it or a replier has begun to use. I did not examine a write in an epoch that none of them knows 250 ms after its start.
+
+## Tests
+
+`sim/timeout_order_test.go` and `TestRule7WriteIsNotRetriedAfterFreezeBeyondItsDeadline`, with a mutation for each rule.
