@@ -132,7 +132,7 @@ var clockStepMutations = []mutation{
 		"bootTime.shiftBy(-m.estimator.slew.totalSlew)", "bootTime",
 		"testing/nodesim.TestSlewOfAllClocksEndsNoHoldEarly"},
 	{"rule S6: the sweep measures durations on a slewed clock", "partition/sweep.go",
-		"p.options.Monitor.ReadUptime", "func() time.Duration { return time.Since(p.start) }",
+		"p.options.Monitor.ReadUptime,", "func() time.Duration { return time.Since(p.start) },",
 		"testing/nodesim.TestSlewOfAllClocksEndsNoHoldEarly"},
 	{"rule S2: a freeze makes a step pending", "network/clock/step.go",
 		"compensatedCount < knowledge", "false && compensatedCount < knowledge",

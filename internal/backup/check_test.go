@@ -19,7 +19,7 @@ import (
 func TestRowOfUnknownVersionIsNotReportedAsDamage(t *testing.T) {
 	row, err := rowformat.EncodeKey(rowformat.Key{Name: []byte("seat"), Value: []byte("sold")})
 	testutil.RequireNoError(t, err)
-	row.Value[0] |= 7 << 4
+	row.Value[0] |= 15 << 4
 	var content bytes.Buffer
 	compressor, err := zstd.NewWriter(&content)
 	testutil.RequireNoError(t, err)
@@ -33,7 +33,7 @@ func TestRowOfUnknownVersionIsNotReportedAsDamage(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(getPartPath(stored.directory, 0), content.Bytes(), 0o600))
 
 	err = stored.checkFiles(t.Context(), io.Discard)
-	testutil.RequireError(t, err, "format version 7; this binary reads version")
+	testutil.RequireError(t, err, "format version 15; this binary reads version")
 	if strings.Contains(err.Error(), "damaged") {
 		t.Errorf("the error %q reports damage", err)
 	}

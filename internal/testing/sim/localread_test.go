@@ -209,8 +209,13 @@ func TestGrantFromTheFutureShowsFrozenClock(t *testing.T) {
 	s.requireReadKind(0, "BarrierReads")
 }
 
+// The longer visibility delay is well beyond the margin that every write keeps to its deadline.
 func TestTimedOutWriteDoesNotFollowLaterLocalRead(t *testing.T) {
-	const visibilityDelay = 300 * time.Millisecond
+	checkLocalReadAfterTimeout(t, 300*time.Millisecond)
+	checkLocalReadAfterTimeout(t, 600*time.Millisecond)
+}
+
+func checkLocalReadAfterTimeout(t *testing.T, visibilityDelay time.Duration) {
 	for name, test := range map[string]struct {
 		plan    replica.Plan
 		timeout time.Duration
