@@ -14,9 +14,10 @@ func newLocalReadSimulation(t *testing.T) *simulation {
 	return s
 }
 
-func (s *simulation) setOutboundDelay(id config.NodeID, delay time.Duration) {
+// setOutboundDelay delays the probes of node 3.
+func (s *simulation) setOutboundDelay(delay time.Duration) {
 	s.getExtra = func(from, _ config.NodeID) time.Duration {
-		if from == id {
+		if from == 3 {
 			return delay
 		}
 		return 0
@@ -26,10 +27,10 @@ func (s *simulation) setOutboundDelay(id config.NodeID, delay time.Duration) {
 func TestRestartDuringDelayStepsNoProtocolClock(t *testing.T) {
 	s := newRunningSimulation(t)
 	s.stopNodes(3)
-	s.setOutboundDelay(3, 6*time.Second)
+	s.setOutboundDelay(6*time.Second)
 	s.startNodes(3)
 	s.runFor(time.Second)
-	s.setOutboundDelay(3, 0)
+	s.setOutboundDelay(0)
 	s.runFor(20 * time.Second)
 	s.expectClocks(0, wallTolerance)
 }
@@ -38,9 +39,9 @@ func TestProtocolClocksRejoinWallClocksAfterOutboundDelay(t *testing.T) {
 	s := newLocalReadSimulation(t)
 	s.startAllNodes()
 	s.runFor(5 * time.Second)
-	s.setOutboundDelay(3, time.Second)
+	s.setOutboundDelay(time.Second)
 	s.runFor(12 * time.Second)
-	s.setOutboundDelay(3, 0)
+	s.setOutboundDelay(0)
 	s.runFor(15 * time.Second)
 	s.expectClocks(0, wallTolerance)
 }
