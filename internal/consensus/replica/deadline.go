@@ -51,7 +51,9 @@ func (r *Replica) voidLateProposal(s *stream, p *proposal) {
 // computeTimeoutBound returns the timeout bound of a new barrier for reads and the local groups. It is zero if they have no
 // client's read, which has a Deadline, so that no backup or slot migration depends on clocks.
 func (r *Replica) computeTimeoutBound(reads []*request) order.Timestamp {
-	hasClientRead := len(r.reads.local.groups) > 0 || slices.ContainsFunc(reads, func(q *request) bool { return q.Deadline != 0 })
+	isClientRead := func(q *request) bool { return q.Deadline != 0 }
+	hasClientRead := slices.ContainsFunc(reads, isClientRead) ||
+		slices.ContainsFunc(r.reads.local.groups, func(group localGroup) bool { return slices.ContainsFunc(group.reads, isClientRead) })
 	if !hasClientRead || r.now.Timestamp == 0 {
 		return 0
 	}
