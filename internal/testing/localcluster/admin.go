@@ -29,17 +29,17 @@ type adminRequest struct {
 
 var (
 	healthRequest    = adminRequest{"GET /healthz", admin.Client.CheckHealth}
-	readinessRequest = adminRequest{"GET /readyz", checkReadinessUnlessRestoring}
+	readinessRequest = adminRequest{"GET /readyz", func(client admin.Client, ctx context.Context) error { return ignoreRestore(client.CheckReadiness(ctx)) }}
 	initRequest      = adminRequest{"POST /init", admin.Client.Initialize}
 	reloadRequest    = adminRequest{"POST /faults/reload", admin.Client.ReloadFaults}
 )
 
-// checkReadinessUnlessRestoring lets a cluster with an unfinished restore start, so that the restore can be resumed.
-func checkReadinessUnlessRestoring(client admin.Client, ctx context.Context) error {
-	if err := client.CheckReadiness(ctx); err != nil && !strings.Contains(err.Error(), health.ErrRestoring.Error()) {
-		return err
+// ignoreRestore lets a cluster with an unfinished restore start, so that the restore can be resumed.
+func ignoreRestore(readinessError error) error {
+	if readinessError != nil && strings.Contains(readinessError.Error(), health.ErrRestoring.Error()) {
+		return nil
 	}
-	return nil
+	return readinessError
 }
 
 func newSchemeRequest(name string) adminRequest {
