@@ -219,7 +219,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 			byteCost := max(started.charge.cost, max(result.Usage.WrittenBytes, len(result.Reply))/rowformat.LongValueBytes)
 			reply.Cost = uint16(min(p.admission.measuredCosts.recordExecution(started.costClass, result.Usage.Duration)+longValueCreditCost*byteCost, router.MaxCreditCost))
 		}
-		started.done(reply)
+		p.deliverReply(started.done, reply)
 	}
 	started.done, started.charge, p.freeOperations = nil, dryRunCharge{}, append(p.freeOperations, started)
 }

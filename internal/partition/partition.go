@@ -116,6 +116,7 @@ type Partition struct {
 	group             operationGroup
 	overlap           overlapState
 	multiSlot         multiSlotState
+	replyHolds        replyHolds
 	backgroundReads   backgroundReads
 	freeOperations    []*startedOperation
 	retriedRefunds    command.RetriedRefunds
@@ -190,6 +191,7 @@ func (p *Partition) Run(ctx context.Context) {
 
 func (p *Partition) runLoop(ctx context.Context) {
 	defer fiber.SetBatchingInterval(0)
+	defer p.replyHolds.releaseAll()
 	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var batch inputs

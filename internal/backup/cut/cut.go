@@ -17,6 +17,9 @@ import (
 // maxClockGap exceeds the difference between the protocol clocks of partitions that share transactions. It affects no safety rule.
 const maxClockGap = 2 * time.Second
 
+// maxNearGap exceeds the difference from which a transaction steps a partition's clock.
+const maxNearGap = 400 * time.Millisecond
+
 // ErrInconsistent is wrapped by each error of CheckSnapshots. Snapshots at later positions may be consistent.
 var ErrInconsistent = errors.New("the snapshots are not a consistent cut")
 
@@ -57,13 +60,23 @@ type Snapshot struct {
 // AlignTimestamps raises positions to a common timestamp, since the pieces of a transaction have one too.
 // Partitions whose clocks are over maxClockGap behind the others get their own, which they reach without that delay.
 func AlignTimestamps(positions Positions) Positions {
+	return alignGroups(positions, func(_, previous, own order.Timestamp) bool { return previous.Sub(own) > maxClockGap })
+}
+
+// AlignNearTimestamps is AlignTimestamps that raises no position by over maxNearGap. The other partitions withhold their
+// replies until it is reached (rule X24).
+func AlignNearTimestamps(positions Positions) Positions {
+	return alignGroups(positions, func(common, _, own order.Timestamp) bool { return common.Sub(own) > maxNearGap })
+}
+
+func alignGroups(positions Positions, startsGroup func(common, previous, own order.Timestamp) bool) Positions {
 	descending := slices.SortedFunc(maps.Keys(positions), func(a, b slotmap.PartitionID) int {
 		return cmp.Compare(positions[b].Timestamp, positions[a].Timestamp)
 	})
 	aligned := Positions{}
 	var common order.Timestamp
 	for index, id := range descending {
-		if own := positions[id].Timestamp; index == 0 || positions[descending[index-1]].Timestamp.Sub(own) > maxClockGap {
+		if own := positions[id].Timestamp; index == 0 || startsGroup(common, positions[descending[index-1]].Timestamp, own) {
 			common = own
 		}
 		aligned[id] = order.Position{Epoch: positions[id].Epoch, Timestamp: common}

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -35,10 +36,11 @@ const (
 func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
-	for {
+	for align := cut.AlignNearTimestamps; ; align = cut.AlignTimestamps {
 		id := admin.CutID(rand.Uint64())
-		created, err := s.pinCut(ctx, id)
+		created, err := s.pinCut(ctx, id, align)
 		if err == nil {
+			go s.broadcastLease(ctx, admin.CutLease{ID: id}) // That releases the replies.
 			return created, nil
 		}
 		go s.broadcastLease(ctx, admin.CutLease{ID: id, IsReleased: true})
@@ -62,14 +64,14 @@ func mapPartitions[Result any](ids []placement.PartitionID, query func(placement
 	})
 }
 
-func (s *Server) pinCut(ctx context.Context, cutID admin.CutID) (pinned admin.PinnedCut, err error) {
+func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions) (pinned admin.PinnedCut, err error) {
 	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
 	lead := s.Calls.GetDialTimeout()
 	positions, err := s.choosePositions(ctx, ids, lead)
 	if err != nil {
 		return pinned, err
 	}
-	now := s.Monitor.ReadInterval()
+	positions, now := align(positions), s.Monitor.ReadInterval()
 	snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
 		return s.pinAtReplicas(ctx, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
 	})
@@ -100,7 +102,7 @@ func (s *Server) choosePositions(ctx context.Context, ids []placement.PartitionI
 	for id, sampled := range samples {
 		positions[id] = order.Position{Epoch: sampled.Epoch, Timestamp: sampled.Timestamp.Add(time.Since(sampled.receiveTime) + lead)}
 	}
-	return cut.AlignTimestamps(positions), err
+	return positions, err
 }
 
 func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (order.Position, error) {
@@ -140,6 +142,11 @@ func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (sn
 	local := s.Views.GetPartitions()[request.Partition]
 	if local == nil || local.GetStatus().IsHalted {
 		return snapshot, view.ErrNotServing
+	}
+	if version.GetActive() >= 2 { // A node of release 05be01f4 would not release the replies.
+		if err := local.HoldReplies(ctx, partition.PinID(request.ID), request.Position.Timestamp); err != nil {
+			return snapshot, err
+		}
 	}
 	if request.Position, err = local.PinSnapshot(ctx, partition.PinID(request.ID), request.Position, admin.CutLeaseDuration); err != nil {
 		return snapshot, err
@@ -229,6 +236,7 @@ func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{
 			local.GetChangeHistory().SetLease(uint64(lease.ID), duration, s.getHistoryOptions())
 		} else {
 			local.SetPinLease(partition.PinID(lease.ID), duration)
+			local.ReleaseReplies(partition.PinID(lease.ID))
 		}
 	}
 	return struct{}{}, nil

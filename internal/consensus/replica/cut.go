@@ -32,3 +32,9 @@ func (r *Replica) GetEpochOwnership(number order.Epoch) *slotmap.Ownership {
 	}
 	return nil
 }
+
+// GetExecutedTimestamp returns the highest timestamp of a write that has executed since ResetExecutedTimestamp (rule X24).
+func (r *Replica) GetExecutedTimestamp() order.Timestamp { return r.progress.executedTimestamp }
+
+// ResetExecutedTimestamp sets the result of GetExecutedTimestamp to zero.
+func (r *Replica) ResetExecutedTimestamp() { r.progress.executedTimestamp = 0 }

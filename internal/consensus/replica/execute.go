@@ -76,6 +76,7 @@ func (r *Replica) countExecution(p *proposal) {
 	if p.hasConflict {
 		conflictCount = 1
 	}
+	r.progress.executedTimestamp = max(r.progress.executedTimestamp, p.timestamp)
 	r.counters.Executions++
 	r.counters.ConflictExecutions += conflictCount
 	if p.request == nil || !p.request.IsBackground {

@@ -1,0 +1,105 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// This file withholds the replies that could reveal a write above a cut, until every partition has passed that cut. A client's
+// next write is then above it too, whatever its partition's clock reads (rule X24).
+
+const (
+	// maxReplyHold bounds the delay of a reply, if the release is late or lost.
+	maxReplyHold = time.Second
+	// replyHoldLifetime ends a hold whose timestamp the replica does not reach.
+	replyHoldLifetime = 15 * time.Second
+)
+
+// replyHolds is owned by the loop. The zero value is ready for use.
+type replyHolds struct {
+	holds map[PinID]*replyHold
+	// replies ascend by executedTimestamp.
+	replies []heldReply
+}
+
+type replyHold struct {
+	timestamp order.Timestamp
+	expiry    *time.Timer
+	isActive  bool
+}
+
+type heldReply struct {
+	// executedTimestamp is the highest that the replica had executed.
+	executedTimestamp order.Timestamp
+	done              func(router.Reply)
+	reply             router.Reply
+}
+
+// HoldReplies withholds the replies that follow an execution above timestamp, until ReleaseReplies or for maxReplyHold.
+func (p *Partition) HoldReplies(ctx context.Context, id PinID, timestamp order.Timestamp) error {
+	return p.callOnLoop(ctx, func() error {
+		h := &p.replyHolds
+		if len(h.holds) == 0 {
+			h.holds = map[PinID]*replyHold{}
+			p.replica.ResetExecutedTimestamp() // An earlier epoch may have had higher timestamps.
+		}
+		if h.holds[id] == nil {
+			h.holds[id] = &replyHold{timestamp: timestamp, expiry: time.AfterFunc(replyHoldLifetime, func() { p.ReleaseReplies(id) })}
+		}
+		return nil
+	})
+}
+
+// ReleaseReplies ends a hold, if it exists.
+func (p *Partition) ReleaseReplies(id PinID) {
+	p.inbox.addCall(func() { p.replyHolds.releaseHold(id) })
+}
+
+// deliverReply calls done with the reply of an executed operation, now or after the holds that cover it.
+func (p *Partition) deliverReply(done func(router.Reply), reply router.Reply) {
+	h := &p.replyHolds
+	if len(h.holds) == 0 || !h.activateHolds(p.replica.GetExecutedTimestamp()) {
+		done(reply)
+		return
+	}
+	reply.Data = bytes.Clone(reply.Data)
+	h.replies = append(h.replies, heldReply{p.replica.GetExecutedTimestamp(), done, reply})
+}
+
+// activateHolds starts the timeout of each hold below executedTimestamp, and reports whether there is one.
+func (h *replyHolds) activateHolds(executedTimestamp order.Timestamp) (isHeld bool) {
+	for _, hold := range h.holds {
+		if hold.timestamp >= executedTimestamp {
+			continue
+		}
+		if isHeld = true; !hold.isActive {
+			hold.isActive = true
+			hold.expiry.Reset(maxReplyHold)
+		}
+	}
+	return isHeld
+}
+
+func (h *replyHolds) releaseHold(id PinID) {
+	hold := h.holds[id]
+	if hold == nil {
+		return
+	}
+	hold.expiry.Stop()
+	delete(h.holds, id)
+	for len(h.replies) > 0 && !h.activateHolds(h.replies[0].executedTimestamp) {
+		released := h.replies[0]
+		h.replies[0], h.replies = heldReply{}, h.replies[1:]
+		released.done(released.reply)
+	}
+}
+
+func (h *replyHolds) releaseAll() {
+	for id := range h.holds {
+		h.releaseHold(id)
+	}
+}
