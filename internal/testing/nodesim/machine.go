@@ -188,3 +188,8 @@ func (m *Machine) SetExecutionCost(cost time.Duration) {
 	m.logAction("set execution cost", "cost", cost)
 	m.process.processor.extraExecutionCost.Store(int64(cost - executionCost))
 }
+
+// StallProcessor stops the running process for duration, as a hypervisor does. Unlike SetPaused, it interrupts a fiber's turn.
+func (m *Machine) StallProcessor(duration time.Duration) {
+	m.process.processor.stallEnd.Store(time.Now().Add(duration).UnixNano())
+}

@@ -34,6 +34,8 @@ type processor struct {
 	slowdown   atomic.Int64
 	// extraExecutionCost is added to executionCost.
 	extraExecutionCost atomic.Int64
+	// stallEnd is the Unix time in nanoseconds until which the thread does not run, even within a turn.
+	stallEnd atomic.Int64
 
 	resumed  sync.Cond
 	isPaused bool
@@ -55,8 +57,11 @@ func (p *processor) recordTransfer(readSize int) {
 func (p *processor) spendTime(cost time.Duration) {
 	if p.addCost(cost); time.Duration(p.unpaidCost.Load()) >= minSleepDuration {
 		time.Sleep(time.Duration(p.unpaidCost.Swap(0)))
+		p.waitForStallEnd()
 	}
 }
+
+func (p *processor) waitForStallEnd() { time.Sleep(time.Until(time.Unix(0, p.stallEnd.Load()))) }
 
 func (p *processor) runTurn(turn func()) {
 	p.resumed.L.Lock()
@@ -64,6 +69,7 @@ func (p *processor) runTurn(turn func()) {
 		p.resumed.Wait()
 	}
 	p.resumed.L.Unlock()
+	p.waitForStallEnd()
 	turn()
 	p.spendTime(turnCost)
 }
