@@ -22,4 +22,4 @@ To keep that wait short, a first attempt raises no position by more than 400 ms.
 **What remains.** The hold ends after 1 s, and a replica that the request does not reach holds nothing. Refusing such a cut would stop backups while a link is cut or a partition lags.
 The order is then as before: wrong only if the clocks also differ by more than a write takes. The same holds before `upgrade finalize`, and for a restore to a time, which dates writes by the nodes' clocks.
 
-**Test.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`.
+**Test.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`. `TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite` shows what remains with one cut link, and is expected to fail. Relaying the request through the other replicas would cover that case, and was not built.
