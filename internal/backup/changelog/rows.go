@@ -34,7 +34,7 @@ func (m rowMap) applyChange(change changehistory.RowChange) (err error) {
 	case len(change.Value) == 0:
 		delete(m, string(change.StorageKey))
 	case change.LargeValue != nil:
-		m[string(change.StorageKey)], err = change.LargeValue.JoinRow(change.Value, m[string(change.StorageKey)])
+		m[string(change.StorageKey)], err = change.JoinRow(m[string(change.StorageKey)])
 	case change.StorageKey[0] == rowformat.RowHorizon: // That of the snapshot includes the partition's token bound.
 		m[string(change.StorageKey)] = rowformat.EncodeHorizon(max(decodeHorizon(change.Value), decodeHorizon(m[string(change.StorageKey)])))
 	default:

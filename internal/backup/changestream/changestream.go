@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	version     = 1
-	lengthBytes = 4
+	// A batch has tailVersion only if a change has a KeptTailLength, which needs cluster version 2.
+	firstVersion, tailVersion = 1, 2
+	lengthBytes               = 4
 	// MaxBatchBytes exceeds the encoding of a replica's whole history.
 	MaxBatchBytes = 512 << 20
 )
@@ -49,12 +51,22 @@ type Batch struct {
 	Proposals               []Proposal
 }
 
+func (b *Batch) selectVersion() uint8 {
+	for _, proposal := range b.Proposals {
+		if slices.ContainsFunc(proposal.Changes, func(change changehistory.RowChange) bool { return change.KeptTailLength > 0 }) {
+			return tailVersion
+		}
+	}
+	return firstVersion
+}
+
 func (b *Batch) serializeFields(c *codec.Coder) {
 	serializePosition := func(position *order.Position, base order.Timestamp) {
 		codec.Unsigned(c, &position.Epoch)
 		codec.Signed(c, &position.Timestamp, base)
 	}
-	codec.Version(c, "change batch", version)
+	version := b.selectVersion()
+	codec.Unsigned(c, &version) // DecodeBatch has checked it.
 	codec.Unsigned(c, &b.Partition)
 	serializePosition(&b.After, 0)
 	serializePosition(&b.Through, 0)
@@ -77,8 +89,8 @@ func (b *Batch) serializeFields(c *codec.Coder) {
 
 // DecodeBatch returns a batch whose rows refer to encoded.
 func DecodeBatch(encoded []byte) (*Batch, error) {
-	if len(encoded) > 0 && encoded[0] != version {
-		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads version %d", diskfile.ErrVersion, encoded[0], version)
+	if len(encoded) > 0 && encoded[0] != firstVersion && encoded[0] != tailVersion {
+		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads versions %d to %d", diskfile.ErrVersion, encoded[0], firstVersion, tailVersion)
 	}
 	b, decoder := new(Batch), codec.NewDecoder(encoded)
 	b.serializeFields(decoder)

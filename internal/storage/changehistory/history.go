@@ -4,7 +4,9 @@ package changehistory
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +28,24 @@ type RowChange struct {
 	rowformat.Row
 	// LargeValue, unless nil, makes Value the head of a record. Its StoredLength refers to the previous version of the row.
 	LargeValue *rowformat.LargeValue
+	// KeptTailLength is the number of last bytes of the previous value that follow those of LargeValue.
+	KeptTailLength int
+}
+
+// keptTailFlag marks an encoded StoredLength that a KeptTailLength follows. No value is that long.
+const keptTailFlag = 1 << 31
+
+// JoinRow returns the whole row of a change with a LargeValue, from the previous version of that row.
+func (c RowChange) JoinRow(previousRow []byte) ([]byte, error) {
+	value := *c.LargeValue
+	if c.KeptTailLength > 0 {
+		var previous rowformat.Record
+		if err := previous.DecodeRecord(previousRow); err != nil || len(previous.Value) < c.KeptTailLength {
+			return nil, cmp.Or(err, fmt.Errorf("the previous value has %d bytes, expected at least %d", len(previous.Value), c.KeptTailLength))
+		}
+		value.Suffix = slices.Concat(value.Suffix, previous.Value[len(previous.Value)-c.KeptTailLength:])
+	}
+	return value.JoinRow(c.Value, previousRow)
 }
 
 // SerializeRowChange serializes a RowChange.
@@ -33,9 +53,15 @@ func SerializeRowChange(c *codec.Coder, change *RowChange) {
 	codec.Bytes(c, &change.StorageKey)
 	codec.Bytes(c, &change.Value)
 	codec.Optional(c, &change.LargeValue, func(c *codec.Coder, value *rowformat.LargeValue) {
-		storedLength := uint32(value.StoredLength)
-		if codec.Unsigned(c, &storedLength); c.IsDecoding() {
-			value.StoredLength = int(storedLength)
+		storedLength, tailLength := uint32(value.StoredLength), uint32(change.KeptTailLength)
+		if tailLength > 0 {
+			storedLength |= keptTailFlag
+		}
+		if codec.Unsigned(c, &storedLength); storedLength&keptTailFlag != 0 {
+			codec.Unsigned(c, &tailLength)
+		}
+		if c.IsDecoding() {
+			value.StoredLength, change.KeptTailLength = int(storedLength&^keptTailFlag), int(tailLength)
 		}
 		codec.Bytes(c, &value.Suffix)
 	})

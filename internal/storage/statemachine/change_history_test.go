@@ -81,7 +81,7 @@ func applyRowChange(t *testing.T, rows map[string][]byte, change changehistory.R
 	key, value := string(change.StorageKey), change.Value
 	if change.LargeValue != nil {
 		var err error
-		value, err = change.LargeValue.JoinRow(value, rows[key])
+		value, err = change.JoinRow(rows[key])
 		testutil.RequireNoError(t, err)
 	}
 	if rows[key] = value; len(value) == 0 {
