@@ -7,32 +7,36 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// cloneableMemory is a vfs.MemFS whose CrashClone may run concurrently with any operation. In Pebble 2.1.7, Link,
+// CloneableMemory is a vfs.MemFS whose CrashClone may run concurrently with any operation. In Pebble 2.1.7, Link,
 // ReuseForWrite and Lock acquire a read lock recursively, which deadlocks while CrashClone waits for the write lock.
-type cloneableMemory struct {
+type CloneableMemory struct {
 	*vfs.MemFS
 	cloneMutex sync.RWMutex
 }
 
-func (m *cloneableMemory) CrashClone(options vfs.CrashCloneCfg) *vfs.MemFS {
+// CrashClone waits for the operations below.
+func (m *CloneableMemory) CrashClone(options vfs.CrashCloneCfg) *vfs.MemFS {
 	m.cloneMutex.Lock()
 	defer m.cloneMutex.Unlock()
 	return m.MemFS.CrashClone(options)
 }
 
-func (m *cloneableMemory) Link(oldPath, newPath string) error {
+// Link implements vfs.FS.
+func (m *CloneableMemory) Link(oldPath, newPath string) error {
 	m.cloneMutex.RLock()
 	defer m.cloneMutex.RUnlock()
 	return m.MemFS.Link(oldPath, newPath)
 }
 
-func (m *cloneableMemory) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// ReuseForWrite implements vfs.FS.
+func (m *CloneableMemory) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	m.cloneMutex.RLock()
 	defer m.cloneMutex.RUnlock()
 	return m.MemFS.ReuseForWrite(oldPath, newPath, category)
 }
 
-func (m *cloneableMemory) Lock(path string) (io.Closer, error) {
+// Lock implements vfs.FS.
+func (m *CloneableMemory) Lock(path string) (io.Closer, error) {
 	m.cloneMutex.RLock()
 	defer m.cloneMutex.RUnlock()
 	return m.MemFS.Lock(path)
