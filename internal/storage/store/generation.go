@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
@@ -31,7 +32,7 @@ type generation struct {
 	stop          <-chan struct{}
 	stopWorkers   func()
 	workers       sync.WaitGroup
-	deletionMutex sync.Mutex
+	deletionMutex timer.Mutex
 	deletionPacer pacer
 	merges        mergeSet
 
