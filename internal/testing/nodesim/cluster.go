@@ -107,7 +107,7 @@ func (c *Cluster) ListMachines(sites ...int) (machines []*Machine) {
 // GetConfiguration returns a configuration with default settings that lists every machine.
 func (c *Cluster) GetConfiguration() *config.Cluster {
 	file := &config.Cluster{
-		Name: "simulated", Scheme: cmp.Or(c.scenario.Scheme, config.DefaultScheme), CacheBytes: cacheBytes, MaxClockError: c.scenario.MaxClockError,
+		Name: "simulated", Scheme: cmp.Or(c.scenario.Scheme, config.DefaultScheme), CacheBytes: cmp.Or(c.scenario.CacheBytes, cacheBytes), MaxClockError: c.scenario.MaxClockError,
 		StatusInterval: config.DefaultStatusInterval, TokenRetention: config.DefaultTokenRetention, StaleReadLimit: config.DefaultStaleReadLimit,
 		DrainDelay: c.scenario.DrainDelay,
 	}

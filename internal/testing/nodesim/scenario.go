@@ -32,6 +32,7 @@ type Scenario struct {
 	Workload     *workload.Workload
 	NodesPerSite int    // 1 by default
 	Scheme       string // auto by default
+	CacheBytes   int64  // 32 MiB by default
 	// MaxClockError is that of config.Cluster, for the nodes that start afterwards.
 	MaxClockError time.Duration
 	// DrainDelay is that of config.Cluster. Unless it is zero, the load avoids the nodes that are not ready.

@@ -1,0 +1,152 @@
+package mixedload
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"sync/atomic"
+)
+
+// scriptSource runs the commands in ARGV[1], and returns their replies.
+const scriptSource = `local replies = {}
+for index, command in ipairs(cjson.decode(ARGV[1])) do replies[index] = redis.call(unpack(command)) end
+return replies`
+
+// generator draws operations. It is safe for concurrent use if random is.
+type generator struct {
+	random *rand.Rand
+	// objects has those of each tag, the counter first.
+	objects        [][]*object
+	operationCount atomic.Int64
+}
+
+func newGenerator(random *rand.Rand) *generator {
+	g := &generator{random: random}
+	for _, index := range random.Perm(10 * tagCount)[:tagCount] {
+		g.objects = append(g.objects, listObjects(formatTag(index)))
+	}
+	return g
+}
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (g *generator) drawPercent(percent int) bool { return g.random.IntN(100) < percent }
+
+func (g *generator) getTag(index int) string { return g.objects[index][0].tag }
+
+func (g *generator) newOperation(requests ...request) *operation {
+	return &operation{id: fmt.Sprint("op", g.operationCount.Add(1)), requests: requests}
+}
+
+// drawPipeline returns operations that have many keys in common.
+func (g *generator) drawPipeline() (pipeline []*operation) {
+	var objects, counters []*object
+	for _, index := range g.random.Perm(tagCount)[:2+g.random.IntN(3)] {
+		counters = append(counters, g.objects[index][0])
+		objects = append(objects, g.objects[index][0], drawElement(g.random, g.objects[index][1:]...))
+	}
+	for range drawElement(g.random, 1, 1, 2, 4, 8, 16) {
+		switch percent := g.random.IntN(100); {
+		case percent < 30:
+			pipeline = append(pipeline, g.drawCommand(g.drawSubset(objects, 1)))
+		case percent < 55:
+			pipeline = append(pipeline, g.buildMultiGet(g.drawSubset(counters, 1+g.random.IntN(len(counters)))))
+		case percent < 70:
+			pipeline = append(pipeline, g.drawCommand(g.drawSubset(objects, 1+g.random.IntN(3))))
+		case percent < 80:
+			pipeline = append(pipeline, g.drawBooking())
+		default:
+			pipeline = append(pipeline, g.drawBoundaryWrites()...)
+		}
+	}
+	return pipeline
+}
+
+func (g *generator) drawSubset(objects []*object, count int) (subset []*object) {
+	for _, index := range g.random.Perm(len(objects))[:count] {
+		subset = append(subset, objects[index])
+	}
+	return subset
+}
+
+func (g *generator) buildMultiGet(counters []*object) *operation {
+	o := g.newOperation()
+	for index, counter := range counters {
+		o.keys, o.accesses = append(o.keys, counter.key), append(o.accesses, access{counter, false, index})
+	}
+	o.requests, o.hasArrayReply = []request{append(request{"MGET"}, o.keys...)}, true
+	return o
+}
+
+func (g *generator) buildRead(target *object) *operation {
+	o := g.newOperation(target.read)
+	o.keys, o.accesses = []string{target.key}, []access{{target, false, 0}}
+	return o
+}
+
+// drawCommand returns a command, transaction or script that accesses each of objects once.
+func (g *generator) drawCommand(objects []*object) *operation {
+	o, writePercent := g.newOperation(), drawElement(g.random, 0, 70, 100)
+	var tags []string
+	for _, target := range objects {
+		isWrite := g.drawPercent(writePercent)
+		if isWrite {
+			o.isWrite, o.requests = true, append(o.requests, target.buildWrite(o.id)...)
+		} else {
+			o.requests = append(o.requests, target.read)
+		}
+		o.keys, o.accesses, tags = append(o.keys, target.key), append(o.accesses, access{target, isWrite, len(o.requests) - 1}), append(tags, target.tag)
+		if isWrite && target.isCounter() && o.channel == "" && g.drawPercent(40) {
+			o.channel, o.requests = target.key, append(o.requests, request{"PUBLISH", target.key, o.id})
+		}
+	}
+	if o.isWrite && g.drawPercent(10) {
+		o.queue = g.getQueue()
+		o.keys, o.requests, tags = append(o.keys, o.queue), append(o.requests, request{"RPUSH", o.queue, o.id}), append(tags, g.getTag(0))
+	}
+	if o.isWrite && g.drawPercent(50) {
+		o.token = o.id
+	}
+	switch {
+	case g.drawPercent(25):
+		g.wrapInScript(o, tags)
+	case len(o.requests) > 1 || g.drawPercent(10):
+		o.wrapInTransaction()
+	default:
+		o.addOncePrefix()
+	}
+	return o
+}
+
+func (g *generator) getQueue() string { return g.getTag(0) + "jobs" }
+
+func (o *operation) addOncePrefix() {
+	if o.token != "" {
+		o.requests[0] = append(request{"ONCE", o.token}, o.requests[0]...)
+	}
+}
+
+func (o *operation) wrapInTransaction() {
+	if o.token != "" {
+		o.requests = append(o.requests, request{"TOKEN", o.keys[0], o.token})
+	}
+	o.requests, o.hasArrayReply = slices.Concat([]request{{"MULTI"}}, o.requests, []request{{"EXEC"}}), true
+}
+
+// wrapInScript sometimes lists only the slots of the keys, which are those of tags. A source that is also new needs a second attempt.
+func (g *generator) wrapInScript(o *operation, tags []string) {
+	name, source, keys := "EVAL", scriptSource, o.keys
+	if !o.isWrite && g.drawPercent(70) {
+		name = "EVAL_RO"
+	}
+	if o.channel == "" && g.drawPercent(40) {
+		source, keys = source+" -- "+drawElement(g.random, "undeclared", o.id), tags
+	}
+	commands, _ := json.Marshal(o.requests) // Strings always have an encoding.
+	o.requests, o.hasArrayReply = []request{slices.Concat(request{name, source, strconv.Itoa(len(keys))}, keys, request{string(commands)})}, true
+	o.addOncePrefix()
+}

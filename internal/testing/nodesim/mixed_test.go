@@ -1,0 +1,259 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/testing/mixedload"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+const (
+	mixedPipelineInterval = 25 * time.Millisecond
+	// mixedHealthyDuration is the time of load before the faults, and again once service must have resumed.
+	mixedHealthyDuration  = 2 * time.Second
+	mixedFaultDuration    = 15 * time.Second
+	maxMixedRoundDuration = 4 * time.Second
+)
+
+// The kinds of fault that injectFault lacks.
+const (
+	faultStutter = faultKindCount + iota
+	faultSlowReplica
+	// faultPartitionPause pauses one node at every site, which usually stops one partition.
+	faultPartitionPause
+	mixedFaultKindCount
+)
+
+// mixedPlan is what a seed draws before its run.
+type mixedPlan struct {
+	SiteCount, NodesPerSite int
+	Scheme                  string
+	CacheBytes              int64
+	MaxClockError           time.Duration
+	// DelayDivisor shortens the round trips of ring7, so that more slots move in a run.
+	DelayDivisor int
+	// PartitionCounts are the targets of consecutive resizes. With AddsNodes, the first also adds a node to each site.
+	PartitionCounts []int
+	AddsNodes       bool
+	// FaultKinds is a subset, so that each kind is frequent in some runs and absent from others.
+	FaultKinds []faultKind
+}
+
+func drawMixedPlan(random *rand.Rand) mixedPlan {
+	schemes := []string{"auto", "auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
+	plan := mixedPlan{
+		SiteCount: []int{3, 3, 3, 5}[random.IntN(4)], NodesPerSite: 2, Scheme: schemes[random.IntN(len(schemes))],
+		CacheBytes: []int64{1 << 20, cacheBytes}[random.IntN(2)], MaxClockError: []time.Duration{0, 0, time.Millisecond}[random.IntN(3)],
+		DelayDivisor: []int{1, 4}[random.IntN(2)],
+	}
+	if random.IntN(2) == 0 {
+		plan.DelayDivisor, plan.AddsNodes = 8, random.IntN(3) == 0
+		plan.PartitionCounts = [][]int{{3, 2}, {1, 2}, {4, 3}}[random.IntN(3)]
+	}
+	for _, kind := range random.Perm(int(mixedFaultKindCount))[:1+random.IntN(5)] {
+		if kind != int(faultWipe) { // Beside another fault or a resize, a wipe can need an operator.
+			plan.FaultKinds = append(plan.FaultKinds, faultKind(kind))
+		}
+	}
+	return plan
+}
+
+// mixedRun is one seed of TestMixedLoadUnderRandomFaults.
+type mixedRun struct {
+	procedure
+	plan   mixedPlan
+	random *rand.Rand
+	load   *mixedload.Load
+	// stalledAddresses are those of the nodes at which a reply may be late.
+	stalledAddresses []string
+}
+
+func TestMixedLoadUnderRandomFaults(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		r := startMixedRun(t, seed)
+		loadStart := r.load.GetTime()
+		time.Sleep(mixedHealthyDuration)
+		faultStart := r.load.GetTime()
+		if err := r.runFaultsAndResizes(); err != nil {
+			t.Errorf("resize: %v", err)
+		}
+		time.Sleep(resumptionLimit)
+		serviceStart := r.load.GetTime()
+		time.Sleep(mixedHealthyDuration)
+		hasRightClocks := !slices.Contains(r.plan.FaultKinds, faultClockSkew)
+		history, err := r.load.Stop(hasRightClocks)
+		t.Logf("%s; trace digest %x", history.FormatSummary(), r.network.GetTraceDigest())
+		for _, check := range []struct {
+			name string
+			err  error
+		}{
+			{"final state", err},
+			{"replies", history.CheckReplies()},
+			{"strict serializability", history.CheckOrder(mixedload.OrderRules{})},
+			{"order on a connection", history.CheckOrder(mixedload.OrderRules{HasConnectionOrder: true})},
+			{"order after -UNKNOWN", history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: hasRightClocks})},
+			{"jobs", history.CheckJobs()},
+			{"messages", history.CheckMessages()},
+			{"reply times", history.CheckReplyTimes(ReplyLimit, r.stalledAddresses)},
+			{"service before the faults", history.CheckService(loadStart, faultStart)},
+			{"service after the faults", history.CheckService(serviceStart, r.load.GetTime())},
+			{"digests", r.verifyReplicas(t.Context())},
+		} {
+			if check.err != nil {
+				t.Errorf("check of %s: %v", check.name, check.err)
+			}
+		}
+	})
+}
+
+func startMixedRun(t *testing.T, seed uint64) *mixedRun {
+	fiber.SetSimulator(getCurrentThread)
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must not end before its last timeouts.
+	r := &mixedRun{random: rand.New(rand.NewPCG(seed, 1))}
+	r.plan = drawMixedPlan(r.random)
+	t.Logf("plan: %+v", r.plan)
+	sites := keepFirstSites(newBookingLoad(t, time.Minute), r.plan.SiteCount)
+	for _, roundTrips := range sites.Topology.RoundTrips {
+		for index := range roundTrips {
+			roundTrips[index] /= time.Duration(r.plan.DelayDivisor)
+		}
+	}
+	r.procedure = procedure{newCluster(Scenario{
+		Seed: seed, Workload: sites, NodesPerSite: r.plan.NodesPerSite, Scheme: r.plan.Scheme, CacheBytes: r.plan.CacheBytes,
+		MaxClockError: r.plan.MaxClockError, Log: t.Output(),
+	}, func(err error) { t.Error(err) }), t}
+	t.Cleanup(r.killAll)
+	testutil.RequireNoError(t, r.bootstrapCluster(t.Context()))
+	time.Sleep(settlingDuration)
+	options := mixedload.Options{Seed: seed, Dial: r.clients.DialContext, PipelineInterval: mixedPipelineInterval}
+	for _, m := range r.ListMachines() {
+		options.Addresses = append(options.Addresses, m.ClientAddress)
+	}
+	r.logger.Warn("simulator: the times of the history start")
+	var err error
+	r.load, err = mixedload.Start(options)
+	testutil.RequireNoError(t, err)
+	return r
+}
+
+// runFaultsAndResizes returns once the faults and the last resize have ended.
+func (r *mixedRun) runFaultsAndResizes() error {
+	if r.plan.AddsNodes {
+		for site := range r.Sites {
+			r.AddMachine(site)
+		}
+		for _, machines := range r.Sites {
+			machines[len(machines)-1].Start()
+		}
+	}
+	var changes []*admin.Reconfiguration
+	for index, partitionCount := range r.plan.PartitionCounts {
+		changes = append(changes, r.buildChange())
+		changes[index].Target.PartitionCount = partitionCount
+	}
+	faultEnd := time.Now().Add(mixedFaultDuration)
+	var resizing errgroup.Group
+	resizing.Go(func() (err error) {
+		for index := 0; index < len(changes) && err == nil && time.Now().Before(faultEnd); index++ {
+			_, err = changes[index].Run(r.t.Context())
+		}
+		return err
+	})
+	for len(r.plan.FaultKinds) > 0 && time.Now().Before(faultEnd) {
+		r.runFaultRound(min(time.Duration(r.random.Int64N(int64(maxMixedRoundDuration))), time.Until(faultEnd)))
+	}
+	time.Sleep(time.Until(faultEnd))
+	r.logger.Warn("simulator: the faults have ended")
+	return resizing.Wait()
+}
+
+// runFaultRound injects faults at a minority of the sites, or pauses one node of each site.
+func (r *mixedRun) runFaultRound(duration time.Duration) {
+	processes := map[*Machine]*process{}
+	for _, m := range r.ListMachines() {
+		processes[m] = m.process
+	}
+	var faultEnders []func()
+	for _, site := range r.random.Perm(r.plan.SiteCount)[:1+r.random.IntN(r.plan.SiteCount/2)] {
+		kind := r.plan.FaultKinds[r.random.IntN(len(r.plan.FaultKinds))]
+		if kind == faultPartitionPause && len(faultEnders) > 0 {
+			continue
+		}
+		if faultEnders = append(faultEnders, r.injectMixedFault(kind, site)); kind == faultPartitionPause {
+			break
+		}
+	}
+	time.Sleep(duration)
+	for _, endFault := range faultEnders {
+		endFault()
+	}
+	for _, m := range r.ListMachines() {
+		if processes[m] != m.process {
+			r.load.CloseIdleConnections(m.ClientAddress)
+		}
+	}
+	time.Sleep(time.Duration(r.random.Int64N(int64(time.Second))))
+}
+
+func (r *mixedRun) injectMixedFault(kind faultKind, site int) (endFault func()) {
+	nodeIndex := r.random.IntN(len(r.Sites[site]))
+	m := r.Sites[site][nodeIndex]
+	switch kind {
+	case faultStutter:
+		r.markStalled(m)
+		return startStutter(m, time.Duration(1+r.random.IntN(200))*time.Millisecond)
+	case faultSlowReplica:
+		r.markStalled(m)
+		m.SetExecutionCost(time.Duration(1+r.random.IntN(10)) * time.Millisecond)
+		return func() { m.SetExecutionCost(executionCost) }
+	case faultPartitionPause:
+		setPaused := func(isPaused bool) {
+			for _, machines := range r.Sites {
+				r.markStalled(machines[nodeIndex])
+				machines[nodeIndex].SetPaused(isPaused)
+			}
+		}
+		setPaused(true)
+		return func() { setPaused(false) }
+	default:
+		if kind <= faultPowerOff {
+			r.markStalled(r.Sites[site]...)
+		}
+		return injectFault(r.Cluster, r.random, kind, site)
+	}
+}
+
+func (r *mixedRun) markStalled(machines ...*Machine) {
+	for _, m := range machines {
+		r.stalledAddresses = append(r.stalledAddresses, m.ClientAddress)
+	}
+}
+
+// startStutter alternately pauses m for pauseDuration, and runs it for half as long.
+func startStutter(m *Machine, pauseDuration time.Duration) (endFault func()) {
+	m.logAction("stutter", "pause", pauseDuration)
+	var isEnded atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ; !isEnded.Load(); time.Sleep(pauseDuration / 2) {
+			m.process.processor.setPaused(true)
+			time.Sleep(pauseDuration)
+			m.process.processor.setPaused(false)
+		}
+	})
+	return func() {
+		isEnded.Store(true)
+		running.Wait()
+	}
+}
