@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
-	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/testing/crashfs"
 )
 
 const defaultSyncDuration = 300 * time.Microsecond
@@ -23,7 +23,7 @@ const defaultSyncDuration = 300 * time.Microsecond
 // disk is the file system of one process. Only writes to the log take time: other files are synced under
 // mutexes, and simulated time stands still while a goroutine waits for a mutex.
 type disk struct {
-	*disktest.CloneableMemory
+	*crashfs.Memory
 	syncDuration atomic.Int64
 	// openDuration delays the first lock of a store.
 	openDuration atomic.Int64
@@ -39,7 +39,7 @@ type disk struct {
 }
 
 func newDisk(files *vfs.MemFS) *disk {
-	d := &disk{CloneableMemory: &disktest.CloneableMemory{MemFS: files}, openSegments: map[*logSegment]bool{}}
+	d := &disk{Memory: &crashfs.Memory{MemFS: files}, openSegments: map[*logSegment]bool{}}
 	d.syncDuration.Store(int64(defaultSyncDuration))
 	return d
 }
@@ -53,7 +53,7 @@ func (d *disk) Lock(path string) (io.Closer, error) {
 	if strings.Contains(path, "/partition-") {
 		time.Sleep(time.Duration(d.openDuration.Swap(0)))
 	}
-	return d.CloneableMemory.Lock(path)
+	return d.Memory.Lock(path)
 }
 
 func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {

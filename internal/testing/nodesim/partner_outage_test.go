@@ -60,7 +60,9 @@ func (p procedure) checkReplies(keys []any, expected string, buildRequest func(k
 	replies := make([]string, len(keys)*len(p.Sites))
 	var senders sync.WaitGroup
 	for index := range replies {
-		senders.Go(func() { replies[index] = p.runCommand(p.Sites[index/len(keys)][0], buildRequest(keys[index%len(keys)])...) })
+		senders.Go(func() {
+			replies[index] = p.runCommand(p.Sites[index/len(keys)][0], buildRequest(keys[index%len(keys)])...)
+		})
 	}
 	senders.Wait()
 	if failed := slices.DeleteFunc(slices.Clone(replies), func(reply string) bool { return strings.HasPrefix(reply, expected) }); len(failed) > 0 {

@@ -15,12 +15,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/testing/testutil"
+
+	"github.com/vurelia/onetrip/internal/testing/crashfs"
 )
 
 // Disk is a file system that calls a hook before every operation that modifies it.
 type Disk struct {
 	vfs.FS
-	memory *CloneableMemory
+	memory *crashfs.Memory
 
 	mutex  sync.Mutex
 	hook   func(errorfs.Op) error
@@ -33,7 +35,7 @@ type Disk struct {
 func New(seed uint64) *Disk { return wrapMemory(vfs.NewCrashableMem(), seed) }
 
 func wrapMemory(memory *vfs.MemFS, seed uint64) *Disk {
-	d := &Disk{memory: &CloneableMemory{MemFS: memory}, random: rand.New(rand.NewPCG(seed, 0))}
+	d := &Disk{memory: &crashfs.Memory{MemFS: memory}, random: rand.New(rand.NewPCG(seed, 0))}
 	d.FS = errorfs.Wrap(d.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		d.mutex.Lock()
 		hook, isUnreadable := d.hook, d.isUnreadable
