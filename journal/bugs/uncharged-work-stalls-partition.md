@@ -15,6 +15,7 @@ Row C3, scripts `script_within_limits_stops_partition`, `key_patterns_of_script_
 **Cost.** A transaction may have about 3,700 subnormal scores. `MatchPattern` has one more subtraction for each step.
 
 **The check.** `test/cost` builds a probe with the compiler's coverage counters, and counts the basic blocks of each request, including those of `strconv` and `math/big`.
+It reads them through the runtime: the public interface needs atomic counters, with which the check took 10 minutes of processor time instead of 2.
 A counter in the product could not have shown work that nobody thought of charging. It cannot see loops in assembly, such as copies, which the bound on allocations covers in part.
 Every command runs in a script and in a transaction until a limit ends it, and every Lua function with eleven lists of arguments.
 With the fixes reverted, four of its requests were stopped at 500 million blocks, one for each of the three scripts and for `declaresScriptSlot`.

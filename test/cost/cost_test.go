@@ -22,7 +22,7 @@ func TestCostAtTheLimitsIsBounded(t *testing.T) {
 	testutil.SkipIfShort(t)
 	const maxShardCount = 16
 	probe, shardCount := filepath.Join(t.TempDir(), "probe"), min(runtime.GOMAXPROCS(0), maxShardCount)
-	if output, err := exec.Command("go", "build", "-covermode=atomic", "-coverpkg="+instrumentedPackages, "-o", probe, "./probe").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-covermode=count", "-ldflags=-checklinkname=0", "-coverpkg="+instrumentedPackages, "-o", probe, "./probe").CombinedOutput(); err != nil {
 		t.Fatalf("build the probe: %v\n%s", err, output)
 	}
 	for shardIndex := range shardCount {

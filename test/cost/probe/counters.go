@@ -1,33 +1,42 @@
 package main
 
-import (
-	"bytes"
-	"encoding/binary"
-	"runtime/coverage"
-)
+import "unsafe"
 
-// countBlocks returns how often the instrumented basic blocks have run since coverage.ClearCounters.
-// The toolchain has no public reader of this format, which internal/coverage/defs.go describes.
-func countBlocks() (blockCount uint64) {
-	var file bytes.Buffer
-	requireNoError(coverage.WriteCounters(&file))
-	var header struct {
-		_                                 [32]byte
-		FunctionCount                     uint64
-		StringTableLength, ArgumentLength uint32
-	}
-	requireNoError(binary.Read(&file, binary.LittleEndian, &header))
-	file.Next(int(header.StringTableLength + header.ArgumentLength))
-	readNumber := func() uint64 {
-		number, err := binary.ReadUvarint(&file)
-		requireNoError(err)
-		return number
-	}
-	for range header.FunctionCount {
-		counterCount, _, _ := readNumber(), readNumber(), readNumber() // The others identify the function.
-		for range counterCount {
-			blockCount += readNumber()
+// counterRange is internal/coverage/rtcov.CovCounterBlob.
+type counterRange struct {
+	first  *uint32
+	length uint64
+}
+
+// listCounterRanges needs the linker flag -checklinkname=0. Package runtime/coverage reads only atomic counters, which are several times slower.
+//
+//go:linkname listCounterRanges internal/coverage/cfile.getCovCounterList
+func listCounterRanges() []counterRange
+
+// visitCounters visits the counters of each function that has run. Their number, a package ID and a function ID precede them.
+func visitCounters(visit func(counters []uint32)) {
+	const headerLength = 3
+	for _, r := range listCounterRanges() {
+		for words := unsafe.Slice(r.first, r.length); len(words) > 0; {
+			if words[0] == 0 {
+				words = words[1:]
+				continue
+			}
+			end := headerLength + words[0]
+			visit(words[headerLength:end])
+			words = words[end:]
 		}
 	}
+}
+
+func clearCounters() { visitCounters(func(counters []uint32) { clear(counters) }) }
+
+// countBlocks returns how often the instrumented basic blocks have run since clearCounters.
+func countBlocks() (blockCount uint64) {
+	visitCounters(func(counters []uint32) {
+		for _, count := range counters {
+			blockCount += uint64(count)
+		}
+	})
 	return blockCount
 }

@@ -1,4 +1,4 @@
-// Command probe runs requests at the documented limits, and prints the cost of each. It must be built with -covermode=atomic.
+// Command probe runs requests at the documented limits, and prints the cost of each. It must be built as cost_test.go does.
 //
 //	probe [-run REGEXP] [-shard INDEX -shards COUNT]
 //
@@ -12,7 +12,6 @@ import (
 	"os"
 	"regexp"
 	"runtime"
-	"runtime/coverage"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ func runCommands(state command.State, commands [][][]byte, permissions *command.
 func measureRequest(state command.State, r request) (isBounded bool) {
 	commands, replies := r.buildCommands(), make(chan []byte)
 	var before, after runtime.MemStats
-	requireNoError(coverage.ClearCounters())
+	clearCounters()
 	runtime.ReadMemStats(&before)
 	go func() {
 		reply, err := runCommands(state, commands, r.permissions)
@@ -113,6 +112,9 @@ func main() {
 	flag.Parse()
 	version.Activate(formats.MaxCluster)
 	selection, state := regexp.MustCompile(*pattern), frozenState{buildState()}
+	if countBlocks() == 0 {
+		log.Fatal("the probe has no coverage counters")
+	}
 	exitCode := 0
 	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests()) {
 		if index%*shardCount == *shardIndex && selection.MatchString(r.name) && !measureRequest(state, r) {
