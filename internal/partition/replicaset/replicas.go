@@ -243,5 +243,5 @@ func (s *Set) removeUnusedData(v *view.View) error {
 			err = errors.Join(err, s.Storage.DeleteStore(id))
 		}
 	}
-	return err
+	return errors.Join(err, s.Storage.EraseUnusedLog())
 }

@@ -216,6 +216,15 @@ func (d *Directory) DeleteStore(id placement.PartitionID) error {
 	return d.GetFileSystem().RemoveAll(deleted)
 }
 
+// EraseUnusedLog deletes the files of the log, and its quarantined copies, once no partition has a store or a record here.
+func (d *Directory) EraseUnusedLog() error {
+	if ids, err := d.ListPartitions(); err != nil || len(ids) > 0 {
+		return err
+	}
+	d.deleteQuarantinedCopies(d.getLogDirectory())
+	return d.Log.Erase()
+}
+
 // Close follows the closing of all machines.
 func (d *Directory) Close() (err error) {
 	if d.Log != nil {

@@ -35,14 +35,19 @@ func (l *Log) rotateLocked() {
 
 // countReleasedLocked returns the number of oldest full segments that no partition needs.
 func (l *Log) countReleasedLocked() int {
-	for index, s := range l.segments[:l.activeIndex] {
-		for partition, lastOffset := range s.lastOffsets {
-			if lastOffset >= l.released[partition] {
-				return index
-			}
-		}
+	if index := slices.IndexFunc(l.segments[:l.activeIndex], l.isNeededLocked); index >= 0 {
+		return index
 	}
 	return l.activeIndex
+}
+
+func (l *Log) isNeededLocked(s *segment) bool {
+	for partition, lastOffset := range s.lastOffsets {
+		if lastOffset >= l.released[partition] {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Log) countSparesLocked() int { return len(l.segments) - l.activeIndex - 1 }
@@ -53,13 +58,17 @@ func (l *Log) needsSpareLocked() bool { return l.countSparesLocked() < minSpareC
 func (l *Log) runMaintenance() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	defer l.erasureDone.Broadcast()
 	for l.err == nil && !l.isWriterStopped {
 		var err error
-		if releasedCount := l.countReleasedLocked(); releasedCount > 0 {
+		switch releasedCount := l.countReleasedLocked(); {
+		case releasedCount > 0:
 			err = l.reclaimSegmentsLocked(releasedCount)
-		} else if l.needsSpareLocked() {
+		case l.needsSpareLocked():
 			err = l.addSpareLocked()
-		} else {
+		case l.needsErasure:
+			err = l.eraseSegmentsLocked()
+		default:
 			l.maintenanceWake.Wait()
 		}
 		if err != nil {
@@ -116,6 +125,10 @@ func (l *Log) reclaimSegmentsLocked(count int) error {
 	}
 	l.mutex.Unlock()
 	defer l.mutex.Lock()
+	return l.deleteSegmentFiles(deleted)
+}
+
+func (l *Log) deleteSegmentFiles(deleted []*segment) (err error) {
 	for _, s := range deleted {
 		err = errors.Join(err, l.options.FileSystem.Remove(l.getPath(s.getName())))
 	}

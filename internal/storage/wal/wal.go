@@ -69,6 +69,7 @@ type Log struct {
 	maintenanceWake sync.Cond
 	queue           []pendingRecord
 	queuedBytes     int
+	queuedCount     int
 	nextOffset      Offset
 	released        map[uint16]Offset
 	neededBytes     map[uint16]int64
@@ -83,6 +84,11 @@ type Log struct {
 	isClosing       bool
 	isWriterStopped bool
 	err             error
+
+	needsErasure bool
+	erasureDone  sync.Cond
+	// erasedOffset is the nextOffset of the last erasure, or of a new log.
+	erasedOffset Offset
 }
 
 // Open opens or creates the log in directory, and passes every retained record to replay in append
@@ -103,6 +109,7 @@ func Open(directory string, options Options, replay func(partition uint16, offse
 	}
 	l := &Log{directory: directory, options: options, lock: lock, released: map[uint16]Offset{}, targetSize: options.minSegmentSize, rotationTime: time.Now()}
 	l.writer, l.maintenanceWake.L, l.neededBytes = fiber.NewUrgent(), &l.mutex, map[uint16]int64{}
+	l.erasureDone.L, l.erasedOffset = &l.mutex, 1
 	if err := l.recoverState(replay); err != nil {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), l.closeFiles()))
 	}
@@ -126,7 +133,7 @@ func (l *Log) Append(partition uint16, record []byte, onSynced func()) Offset {
 		l.failLocked(ErrBacklog)
 	}
 	if l.err == nil && !l.isClosing {
-		l.queuedBytes += len(record)
+		l.queuedBytes, l.queuedCount = l.queuedBytes+len(record), l.queuedCount+1
 		whole := fragment{partition: partition, offset: offset, recordSize: uint32(len(record)), data: record}
 		l.queue = append(l.queue, pendingRecord{whole, onSynced})
 		l.writerWake.Signal()

@@ -84,6 +84,7 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 		l.failLocked(err)
 		return 0, false
 	}
+	l.queuedCount -= completedCount
 	for index, record := range records[:min(completedCount+1, len(records))] {
 		if index < completedCount {
 			l.queuedBytes -= int(record.recordSize)
