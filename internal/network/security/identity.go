@@ -22,6 +22,7 @@ type Identity struct {
 	directory, clusterName, nodeName string
 	current                          atomic.Pointer[keyMaterial]
 	requiredAddresses                []string
+	peers                            trustWatches
 }
 
 type keyMaterial struct {
@@ -32,7 +33,7 @@ type keyMaterial struct {
 
 // LoadIdentity reads and verifies a node's files in a certificate directory.
 func LoadIdentity(directory, clusterName, nodeName string) (*Identity, error) {
-	identity := &Identity{directory: directory, clusterName: clusterName, nodeName: nodeName}
+	identity := &Identity{directory: directory, clusterName: clusterName, nodeName: nodeName, peers: trustWatches{watches: map[*trustWatch]bool{}}}
 	if err := identity.Reload(); err != nil {
 		return nil, err
 	}
@@ -59,7 +60,7 @@ func (i *Identity) Reload() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	chain, err := i.verifyChain(authorities, presented)
+	chain, err := i.verifyChain(authorities, presented, time.Now())
 	if err = errors.Join(err, VerifyNodeName(presented, i.nodeName)); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -68,6 +69,9 @@ func (i *Identity) Reload() error {
 	}
 	loaded.expiryTime = slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter
 	i.current.Store(loaded)
+	for _, watch := range i.peers.listWatches() {
+		i.verifyWatch(watch)
+	}
 	return nil
 }
 
@@ -75,9 +79,9 @@ func (i *Identity) Reload() error {
 func (i *Identity) GetExpiryTime() time.Time { return i.current.Load().expiryTime }
 
 // verifyChain returns the chain to a CA, if presented identifies any node of the cluster.
-func (i *Identity) verifyChain(authorities *x509.CertPool, presented []*x509.Certificate) (chain []*x509.Certificate, err error) {
+func (i *Identity) verifyChain(authorities *x509.CertPool, presented []*x509.Certificate, now time.Time) (chain []*x509.Certificate, err error) {
 	options := x509.VerifyOptions{
-		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}, CurrentTime: now,
 	}
 	for _, intermediate := range presented[1:] {
 		options.Intermediates.AddCert(intermediate)
@@ -124,7 +128,7 @@ func (i *Identity) NewPeerConfig() *tls.Config {
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := i.verifyChain(material.authorities, state.PeerCertificates)
+			_, err := i.verifyChain(material.authorities, state.PeerCertificates, time.Now())
 			return err
 		},
 	}

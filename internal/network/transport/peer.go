@@ -185,6 +185,7 @@ func (p *peer) serveConnection(connection net.Conn) error {
 		sender.closeConnection()
 		reader.Resume()
 	})()
+	defer p.transport.watchTrust(connection, sender.closeConnection)()
 	writer.Start(func() { sender.writeQueuedFrames(writer) })
 	defer writer.Wait()
 

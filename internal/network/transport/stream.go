@@ -64,8 +64,10 @@ type stream struct {
 }
 
 func (t *Transport) newStream(connection net.Conn, peer config.NodeID, acquired *semaphore.Weighted) *stream {
-	cancelClosing := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	closeConnection := func() { _ = connection.Close() }
+	cancelClosing, stopWatch := context.AfterFunc(t.ctx, closeConnection), t.watchTrust(connection, closeConnection)
 	detach := sync.OnceFunc(func() {
+		stopWatch()
 		cancelClosing()
 		acquired.Release(1)
 	})

@@ -33,6 +33,14 @@ func verifyNodeName(connection net.Conn, name string) error {
 	return nil
 }
 
+// watchTrust calls closeConnection if the CA of the peer's certificate is removed before a call of stop.
+func (t *Transport) watchTrust(connection net.Conn, closeConnection func()) (stop func()) {
+	if secured, isSecured := connection.(*fiber.TLSConn); isSecured {
+		return t.options.Identity.WatchTrust(secured.ConnectionState().PeerCertificates, closeConnection)
+	}
+	return func() {}
+}
+
 // isCertificateError reports whether either end has refused the other's certificate.
 func isCertificateError(err error) bool {
 	failure, isNetworkError := errors.AsType[*net.OpError](err)
