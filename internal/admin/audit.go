@@ -32,6 +32,7 @@ func (h *Handler) auditAccess(request *http.Request, access Access, err error) {
 	switch {
 	case errors.Is(err, security.ErrWrongPassword), errors.Is(err, security.ErrTooManyLogins):
 		h.Audit.RecordEvent(h.newAuditEvent(audit.KindFailedLogin, request, strconv.Itoa(getErrorStatus(err))))
+		h.Audit.WriteFailedLogins()
 	case err != nil:
 		h.Audit.RecordEvent(h.newAuditEvent(audit.KindRefusal, request, strconv.Itoa(getErrorStatus(err))))
 	case access != AccessPublic && h.Users != nil:
@@ -47,7 +48,7 @@ func (h *Handler) auditActions(route Route) http.Handler {
 		return route.Handler
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		response := &auditedResponse{ResponseWriter: writer, log: h.Audit, event: h.newAuditEvent(audit.KindAction, request, "started")}
+		response := &auditedResponse{ResponseWriter: writer, log: h.Audit, event: h.newAuditEvent(audit.KindAction, request, audit.OutcomeStarted)}
 		response.event.Aggregation = selectAggregation(route.Pattern)
 		if !route.hasJSONBody {
 			recordActionStart(response, nil)

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -34,6 +36,8 @@ const (
 const (
 	// OutcomeOK is the Outcome of a success.
 	OutcomeOK = "ok"
+	// OutcomeStarted is the Outcome of the record that precedes an action.
+	OutcomeStarted = "started"
 	// UnknownUser replaces a name that is not configured, since it may be a password in the wrong argument.
 	UnknownUser = "(unknown)"
 )
@@ -106,12 +110,15 @@ type Log struct {
 	lastAction   Event
 	groupCounts  map[Kind]int
 	summaryTimer *time.Timer // nil until the first event of a summaryInterval
+	// batchWritten is closed after the next batch of failed logins. It is nil until that has a waiter.
+	batchWritten chan struct{}
+	batchLimiter *rate.Limiter
 }
 
 // New returns a Log that writes to logger, whatever its level.
 func New(logger *slog.Logger) *Log {
 	return &Log{
-		handler: logger.Handler(), groupCounts: map[Kind]int{},
+		handler: logger.Handler(), groupCounts: map[Kind]int{}, batchLimiter: rate.NewLimiter(rate.Every(batchInterval), maxBatchBurst),
 		actions: summary{indexes: map[Event]int{}}, accesses: summary{indexes: map[Event]int{}},
 	}
 }

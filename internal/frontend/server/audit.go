@@ -46,7 +46,17 @@ func (c *connection) auditLogin(name string, err error) {
 			event.User = audit.UnknownUser
 		}
 	}
+	if c.server.options.Audit.RecordEvent(event); err != nil {
+		c.pipeline.reader.RunBlocking(c.server.options.Audit.WriteFailedLogins)
+	}
+}
+
+// auditActionStart precedes an action whose effect would outlast a crash of this node.
+func (c *connection) auditActionStart(detail string) {
+	event := c.call.newAuditEvent(audit.KindAction, nil)
+	event.Outcome, event.Detail, event.Aggregation = audit.OutcomeStarted, detail, audit.AggregateNone
 	c.server.options.Audit.RecordEvent(event)
+	c.pipeline.reader.RunBlocking(c.server.options.Audit.WritePending)
 }
 
 // newAuditedHandler records each call of handle as an action. formatDetail, unless nil, describes one that may have taken effect.

@@ -37,6 +37,7 @@ var settableParameters = []settableParameter{
 func (c *connection) parseNotificationFlags(value []byte) (func() error, error) {
 	flags, err := pubsub.ParseFlags(string(value))
 	return func() error {
+		c.auditActionStart(notificationParameter + " " + string(value))
 		return c.storeNotificationFlags(flags)
 	}, err
 }
