@@ -89,7 +89,7 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		case mode != RowModeCopy && row.IsNotificationSetting() && x.GetClusterVersion() >= 2:
 			x.restoreNotificationSetting(row)
 		case mode == RowModeCopy || !x.isBehindHorizon(row):
-			row = x.convertCoveredToken(row)
+			row = x.convertCoveredToken(row, mode)
 			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)
 		}
@@ -116,13 +116,15 @@ func (x *executor) isBehindHorizon(row rowformat.Row) bool {
 }
 
 // convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,
-// or an unexpired one that needs a row of kind RowToken by isBoundAhead.
-func (x *executor) convertCoveredToken(row rowformat.Row) rowformat.Row {
+// or an unexpired one that needs a row of kind RowToken by isBoundAhead. A slot move keeps only its source's marks, since
+// the lower end may be ahead of the token clock (rule S11).
+func (x *executor) convertCoveredToken(row rowformat.Row, mode RowMode) rowformat.Row {
 	if row.StorageKey[0] != rowformat.RowCompactToken || len(row.Value) == 0 {
 		return row
 	}
 	var token rowformat.TokenRecord
-	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.Deadline < x.now.earliest {
+	mayMark := x.hasClockChecks && (mode != RowModeCopy || x.GetClusterVersion() < 2)
+	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); mayMark && token.Deadline < x.now.earliest {
 		return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.MarkTokenExpired(row.Value)}
 	}
 	if token.IsExpired || !x.isBoundAhead(token.Deadline) {

@@ -291,10 +291,16 @@ func TestCopiedTokenIsValidOnlyUntilItsDeadline(t *testing.T) {
 		"59m59s": "RESOLVE a t 3599 => *2 committed :1 \n ONCE t INCR a => :1",
 		"1h1s":   "retention 2h \n RESOLVE a t 3601 => *1 forgotten \n ONCE t INCR a => :2",
 	} {
-		source, target := newDatabase(t), newDatabase(t)
-		source.runScript("ONCE t INCR a => :1")
-		target.runScript("above 1m \n advance " + delay)
-		copyRows(source, target).runScript(script)
+		// A restore judges the deadline itself, and so does a slot move before cluster version 2.
+		for mode, payloadVersion := range map[command.RowMode]uint8{command.RowModeOverwrite: 0, command.RowModeCopy: 8} {
+			source, target := newDatabase(t), newDatabase(t)
+			source.runScript("ONCE t INCR a => :1")
+			target.runScript("above 1m \n advance " + delay)
+			target.version = payloadVersion
+			target.writeRows(source.collectRows(), command.RowOptions{Mode: mode}, ":0")
+			target.version = 0
+			target.runScript(script)
+		}
 	}
 }
 

@@ -17,8 +17,9 @@ Meanwhile it continues from the stored bound, so under load it is behind only by
 
 Cost: for one retention after a start, tokens stay longer by the outage. If none was being dropped before it, they stay up to one retention longer. Tokens with a row in the expiry index wait for the end of that period.
 
-Not covered: a slot move marks a token as expired by the lower end, and a token from a longer retention than the present one is kept only for the present one.
-`TestSlotMoveAfterRebootWithClocksAheadRepeatsNoToken` is expected to fail. Omitting the mark from a move would fix it, but `TestCopiedTokenIsValidOnlyUntilItsDeadline` requires the mark, and I did not try that.
+A slot move had the same mistake: it marked a token as expired by its lower end. From cluster version 2 on it keeps only its source's marks, as `TestSlotMoveAfterRebootWithClocksAheadRepeatsNoToken` shows.
+
+Not covered: a restore still judges tokens by the lower end, and a token from a longer retention than the present one is kept only for the present one.
 
 `TestRebootWithClocksAheadRepeatsNoToken` and `token_clock_test.go` show it.
 

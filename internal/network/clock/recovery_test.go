@@ -27,7 +27,7 @@ func (s *simulation) setOutboundDelay(delay time.Duration) {
 func TestRestartDuringDelayStepsNoProtocolClock(t *testing.T) {
 	s := newRunningSimulation(t)
 	s.stopNodes(3)
-	s.setOutboundDelay(6*time.Second)
+	s.setOutboundDelay(6 * time.Second)
 	s.startNodes(3)
 	s.runFor(time.Second)
 	s.setOutboundDelay(0)
