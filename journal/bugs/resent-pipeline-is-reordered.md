@@ -37,7 +37,9 @@ it gets `-NOQUORUM` once more. The library then reports W1's refusal and W2's re
 Refusing W2 on the first connection was considered again, and rejected. No event shows the end of a pipeline, so a pooled connection would refuse a hot key without end, or would have to be closed at each overload.
 It also cannot stop a W2 that is in flight when W1 is refused.
 
-**Cost.** A hash of the token, or of an `FCALL`, and one lookup under a mutex for each write with a token; up to about 6 MB; one more retry of such a write, even if the later one had another key.
+A model that reviewed this fix found that it missed a script that calls `TOKEN`. Such a script now counts too.
+
+**Cost.** A hash of the token, or of an `FCALL` or a script's arguments, and one lookup under a mutex for each write with a token; up to about 6 MB; one more retry of such a write, even if the later one had another key.
 
 **What remains.** The order is still lost if the resend reaches another node or a restarted one, arrives before the node sees the close or refuses W1, or loses its replies too, and if W1 has no token.
 A full fix needs W2's proposal to name the unconfirmed tokens before it, and every replica to record them, which is a new format and was not built.

@@ -36,6 +36,9 @@ func TestResentWriteThatWasOvertakenIsRefused(t *testing.T) {
 		"FCALL": func(value, expected string) []string {
 			return []string{formatExecCall("TOKEN seat "+value, "SET seat "+value) + " => " + expected}
 		},
+		"EVAL": func(value, expected string) []string {
+			return []string{"EVAL redis.call('TOKEN',KEYS[1],ARGV[1]);return(redis.call('SET',KEYS[1],ARGV[1])) 1 seat " + value + " => " + expected}
+		},
 		"MULTI": func(value, expected string) []string {
 			return []string{"MULTI => OK", "TOKEN seat " + value + " => QUEUED", "SET seat " + value + " => QUEUED", "EXEC => " + expected}
 		},

@@ -20,6 +20,8 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	}
 	if spec.Name == "once" {
 		c.writeDigest = computeWriteDigest(arguments[1])
+	} else if spec.Traits&registry.TraitScript != 0 && spec.IsWrite() {
+		c.writeDigest = computeWriteDigest(arguments...) // Only the compilation finds a token.
 	}
 	isReplicated := spec.Class == registry.ClassRead || spec.Class == registry.ClassWrite
 	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {

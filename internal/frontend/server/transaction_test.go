@@ -167,12 +167,12 @@ func TestReportedWatchFailureRefusesTheNextTransaction(t *testing.T) {
 	server.connectClient().runScript("INCR a => 2")
 	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil")
 
-	for _, key := range []string{"b", "a"} {
+	for key, expected := range map[string]string{"b": "[2]", "a": "[3]"} {
 		failWatch("a")
 		for index := range 2 * command.MaxWriteKeys {
 			failWatch(fmt.Sprint("{c}", index))
 		}
-		client.runScript("MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => [...]")
+		client.runScript("MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR "+key+" => QUEUED", "EXEC => "+expected)
 	}
 
 	client.runScript("CLIENT SETINFO LIB-NAME redis-py => OK")
