@@ -1,0 +1,19 @@
+package clients
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+)
+
+func TestGlideAndNodeRedisKeepTheGuardOfATransaction(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	t.Run("valkey-glide reconnects after WATCH", func(t *testing.T) {
+		expectPrintedError(t, runNodeScript(t, "glide_watch.js", "glide", address))
+	})
+	t.Run("node-redis has a keyPrefix", func(t *testing.T) {
+		expectPrintedError(t, runNodeScript(t, "prefixed_check.js", "node-redis", address))
+	})
+}
