@@ -34,6 +34,9 @@ type WatchID uint64
 // MinWatchID is the lowest WatchID. Releases up to 05be01f4 use 1 for a part without a watch.
 const MinWatchID WatchID = 2
 
+// WatchWithExpiryBounds is set in a WatchID from cluster version 2 on. The reply to each part then passes AddExpiryBounds.
+const WatchWithExpiryBounds WatchID = 1 << 63
+
 // HasKeysInSeveralSlots needs an operation with Claims.
 func (o *Operation) HasKeysInSeveralSlots() bool { return len(o.Keys) > 1 && o.Claims.CountSlots() > 1 }
 

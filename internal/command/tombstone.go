@@ -35,16 +35,6 @@ func (x *executor) raiseInterval(tombstone order.Milliseconds) {
 	}
 }
 
-// HasTombstone reports whether a key of payload has one. Reads of further keys in other partitions would need it too (rule T11).
-func HasTombstone(state State, payload []byte) bool {
-	x, err := acquireExecutor(state, order.Interval{}, payload)
-	defer x.returnToPool()
-	if x.isReading = true; err == nil {
-		x.fetchProgramEntries()
-	}
-	return x.latestTombstone != 0
-}
-
 // clearTombstones removes the tombstones up to i.amount; with OptionIfLater, only those beyond the upper end.
 func (x *executor) clearTombstones(i *registry.Instruction) {
 	for _, e := range x.fetchProgramEntries() {

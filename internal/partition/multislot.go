@@ -63,14 +63,21 @@ func (p *Partition) endReadWatch(id command.WatchID) (hasChanged bool) {
 }
 
 // checkReadPart makes request, a part of a read of several partitions, reply with ReplyChanged if the other parts may be inconsistent
-// with it. So they may if one of its keys has a tombstone, since their partitions' lower ends may not have passed that.
+// with it. Their partitions' lower ends may not have passed a tombstone of its keys, so it has none unless the router compares that.
 func (p *Partition) checkReadPart(request *replica.Request, watch command.WatchID) {
-	var isWithoutTombstone atomic.Bool
+	var observed atomic.Pointer[command.ExpiryBounds]
 	payload, finish := request.Payload, request.Done
-	request.ObserveRows = func() { isWithoutTombstone.Store(!p.options.Machine.HasTombstone(payload)) }
+	request.ObserveRows = func() {
+		bounds := p.options.Machine.FindExpiryBounds(payload)
+		observed.Store(&bounds)
+	}
 	request.Done = func(result replica.Result) {
-		if p.endReadWatch(watch) || !isWithoutTombstone.Load() {
+		bounds, isCompared := observed.Load(), watch&command.WatchWithExpiryBounds != 0
+		switch {
+		case p.endReadWatch(watch), bounds == nil, !isCompared && bounds.LatestTombstone != 0:
 			result.Reply = router.ReplyChanged.Data
+		case isCompared && len(result.Reply) > 0 && resp.Type(result.Reply[0]) != resp.TypeError:
+			result.Reply = command.AddExpiryBounds(result.Reply, *bounds)
 		}
 		finish(result)
 	}

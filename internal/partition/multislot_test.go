@@ -34,24 +34,38 @@ func newPartChecker(t *testing.T, p *Partition) func(kind command.Kind, watch co
 	}
 }
 
-func TestPartOfReadIsRefusedIfAKeyHasExpiredRecently(t *testing.T) {
+// startWithRecord returns a replica in which stored is the record of the key "a".
+func startWithRecord(t *testing.T, stored *rowformat.Record) *Partition {
 	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
 	// The sweep keeps the tombstone for command.TombstoneRetention, and here for good, since it omits a paused slot.
 	pause := rowformat.NewSweepPauseRow(slotmap.GetSlot([]byte("a")), math.MaxInt64/2)
-	expired := rowformat.Row{
+	record := rowformat.Row{
 		StorageKey: rowformat.AppendRecordKey(nil, []byte("a"), order.HashKey([]byte("a"))),
-		Value:      (&rowformat.Record{Tombstone: order.Milliseconds(time.Now().UnixMilli() - 1000)}).AppendTo(nil),
+		Value:      stored.AppendTo(nil),
 	}
-	write, err := command.CompileRows([]rowformat.Row{pause, expired}, command.RowOptions{})
+	write, err := command.CompileRows([]rowformat.Row{pause, record}, command.RowOptions{})
 	testutil.RequireNoError(t, err)
 	testutil.WaitUntil(t, "the rows are stored", func() bool {
 		replies := make(chan router.Reply, 1)
 		p.Submit(router.Session{Number: 1}, write, func(reply router.Reply) { replies <- reply })
 		return testutil.ReceiveValue(t, replies).Outcome == replica.OutcomeExecuted
 	})
-	expectReply := newPartChecker(t, p)
+	return p
+}
+
+func TestPartOfReadIsRefusedIfAKeyHasExpiredRecently(t *testing.T) {
+	expectReply := newPartChecker(t, startWithRecord(t, &rowformat.Record{Tombstone: order.Milliseconds(time.Now().UnixMilli() - 1000)}))
 	expectReply(command.KindStaleRead, 2, "+OK\r\n")
 	expectReply(command.KindRead, 2, string(router.ReplyChanged.Data))
+}
+
+func TestPartOfReadReportsItsExpiryBounds(t *testing.T) {
+	now := order.Milliseconds(time.Now().UnixMilli())
+	bounds := command.ExpiryBounds{LatestTombstone: now - 1000, EarliestDeadline: now + 3_600_000}
+	stored := rowformat.Record{HasValue: true, Value: []byte("1"), Tombstone: bounds.LatestTombstone, Deadline: bounds.EarliestDeadline}
+	expectReply, watch := newPartChecker(t, startWithRecord(t, &stored)), command.WatchWithExpiryBounds|2
+	expectReply(command.KindStaleRead, watch, "+OK\r\n")
+	expectReply(command.KindRead, watch, string(command.AddExpiryBounds([]byte(":1\r\n"), bounds)))
 }
 
 func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {

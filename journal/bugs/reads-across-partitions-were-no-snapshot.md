@@ -23,7 +23,7 @@ Returning each part's tombstones and deadlines to the router would spare most of
 Refusing every part that had run as a proposal was rejected: behind one transaction, all later reads of a pipeline run as proposals.
 
 Cost: a cluster without transactions now pays one hop inside the site, and a second round trip for keys that are being written.
-So does any such read of a key that expired in about the last 3 s. The fix is not gated.
+So does any such read of a key that expired in about the last 3 s, [until cluster version 2](tombstone-made-reads-transactions.md). The fix is not gated.
 
 ## Tests
 

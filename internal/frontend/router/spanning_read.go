@@ -8,10 +8,12 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // An MGET or EXISTS on several partitions is a snapshot. Each partition first starts a watch of its keys, and the parts are
 // sent once all have. A part whose keys have changed since is refused, and the whole read then runs as a transaction.
+// So it does if one part's tombstone expires another part's key.
 // See journal/design/transaction-routing.md.
 
 // ReplyChanged is that refusal. No client of this node gets it.
@@ -40,6 +42,9 @@ func (c *core) startSpanningRead(read *spanningRead) {
 
 func (c *core) startWatches(read *spanningRead) {
 	watch, pendingCount := command.MinWatchID+command.WatchID(rand.Int64()), len(read.parts)
+	if version.GetActive() >= 2 {
+		watch |= command.WatchWithExpiryBounds
+	}
 	receiveReply := func(reply Reply) {
 		if pendingCount--; reply.Outcome != replica.OutcomeExecuted {
 			c.failSpanningRead(read, reply)
@@ -60,12 +65,19 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 		return
 	}
 	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
+	var merged command.ExpiryBounds
 	for index := 0; index < len(read.parts) && !read.isFinished; index++ {
 		read.parts[index].Watch = watch
 		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply Reply) {
-			if replies[index], pendingCount = reply, pendingCount-1; resp.Type(reply.Data[0]) == resp.TypeError {
+			var bounds command.ExpiryBounds
+			reply.Data, bounds = command.CutExpiryBounds(reply.Data)
+			merged.MergeBounds(bounds)
+			switch replies[index], pendingCount = reply, pendingCount-1; {
+			case resp.Type(reply.Data[0]) == resp.TypeError:
 				c.failSpanningRead(read, reply)
-			} else if pendingCount == 0 {
+			case merged.HasConflict():
+				c.failSpanningRead(read, ReplyChanged)
+			case pendingCount == 0:
 				c.completeRead(read, replies...)
 			}
 		}))

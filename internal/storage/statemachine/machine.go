@@ -186,9 +186,9 @@ func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok boo
 	return reply, ok
 }
 
-// HasTombstone is command.HasTombstone for everything executed so far.
-func (m *Machine) HasTombstone(payload []byte) bool {
-	return command.HasTombstone(m.beginCommand(), payload)
+// FindExpiryBounds is command.FindExpiryBounds for everything executed so far.
+func (m *Machine) FindExpiryBounds(payload []byte) command.ExpiryBounds {
+	return command.FindExpiryBounds(m.beginCommand(), payload)
 }
 
 // DryRunWrite returns what a proposal of payload would touch, as far as the rows in memory tell.

@@ -1,0 +1,51 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestReadIsRepeatedOnlyIfATombstoneExpiresAKeyOfAnotherPart(t *testing.T) {
+	for deadline, isRepeated := range map[order.Milliseconds]bool{0: false, 99: true, 100: true, 101: false} {
+		replies := [][]byte{
+			command.AddExpiryBounds([]byte(":0\r\n"), command.ExpiryBounds{LatestTombstone: 100, EarliestDeadline: 200}),
+			command.AddExpiryBounds([]byte(":1\r\n"), command.ExpiryBounds{EarliestDeadline: deadline}),
+		}
+		for firstIndex := range replies {
+			s := newSlotScript(t)
+			s.submitLines("EXISTS a b")
+			s.answerWatches("0:b?", "1:a?")
+			s.expectSent("0:b", "1:a")
+			s.answerSent(2, string(replies[firstIndex]))
+			s.answerSent(3, string(replies[1-firstIndex]))
+			expected := ":1\r\n"
+			if isRepeated {
+				expected = ":0\r\n"
+				s.expectSent("[0:b]", "[1:a]")
+				s.answerSent(4, expected)
+				s.answerSent(5, expected)
+			}
+			s.expectSent()
+			s.expectReply("EXISTS a b", expected)
+			s.expectIdle()
+		}
+	}
+}
+
+func TestPartsRequestExpiryBoundsFromClusterVersion2(t *testing.T) {
+	requestsBounds := func() bool {
+		s := newSlotScript(t)
+		s.submitLines("EXISTS a b")
+		s.expectSent("0:b?", "1:a?")
+		return s.sent[0].operation.Watch&command.WatchWithExpiryBounds != 0
+	}
+	if !requestsBounds() {
+		t.Error("the watch lacks WatchWithExpiryBounds at the latest cluster version")
+	}
+	if testutil.SetClusterVersion(t, 1); requestsBounds() {
+		t.Error("the watch has WatchWithExpiryBounds at cluster version 1")
+	}
+}
