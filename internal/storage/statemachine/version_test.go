@@ -24,7 +24,7 @@ func TestUndecodablePayloadStopsTheMachine(t *testing.T) {
 			if index%2 == 0 {
 				m.overlay.journal.lookahead.DecodePayloads([][]byte{payload})
 			}
-			m.Execute(order.Position{Epoch: 1, Timestamp: 1}, nil, payload, true)
+			m.Execute(order.Position{Epoch: 1, Timestamp: 1}, []order.KeyHash{order.HashKey([]byte("k"))}, payload, true)
 			results <- nil
 		}()
 		if err := <-results; !errors.Is(err, store.ErrVersion) || errors.Is(err, store.ErrDamaged) {
