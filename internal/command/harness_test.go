@@ -117,6 +117,8 @@ type database struct {
 	feed       feed.Feed
 	// partitionCount divides the slots for executePieces, whose last call took roundCount rounds and exchanged inputBytes.
 	partitionCount, roundCount, inputBytes int
+	// tokenHeaderBytes is the length by which an input that has only a token may exceed MaxInputBytes.
+	tokenHeaderBytes int
 }
 
 func newDatabase(t testing.TB) *database {

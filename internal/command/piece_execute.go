@@ -207,6 +207,9 @@ func (x *executor) readFirstRound(round *inputRound) {
 		if s.failure = x.failure; isStored {
 			round.flags, round.token = round.flags|roundHasToken, token
 			if !x.program.overridesAbort(&token) {
+				if x.GetClusterVersion() >= 2 {
+					round.rows = nil // They are the token's rows, with a second copy of its reply.
+				}
 				return
 			}
 		}

@@ -100,7 +100,7 @@ func (d *database) exchangeInputs(pieces []command.Operation) []order.PieceResul
 			result, err := command.ExecutePiece(state, position, pieces[index].Keys, pieces[index].Payload, received, true)
 			d.feed.FinishExecution(position)
 			testutil.RequireNoError(d.t, err)
-			if !bytes.HasPrefix(result.Input, inputs[index]) || len(result.Input) > command.MaxInputBytes || !result.HasEffect && state.writeCount > 0 {
+			if !bytes.HasPrefix(result.Input, inputs[index]) || len(result.Input) > command.MaxInputBytes+d.tokenHeaderBytes || !result.HasEffect && state.writeCount > 0 {
 				d.t.Fatalf("participant %d has replaced its input, exceeded its limit, or written %d rows without an effect", index, state.writeCount)
 			}
 			results[index], inputs[index] = result, result.Input

@@ -66,10 +66,12 @@ func serializeInputRound(c *codec.Coder, r *inputRound) {
 }
 
 // appendInputRound returns a copy of input that is extended by round, whose rows it removes if they exceed MaxInputBytes.
+// A token without rows always stays, since refuseProgram would replace its record. maxRecordedReplyBytes bounds its reply.
 func appendInputRound(input []byte, round *inputRound) []byte {
 	const typicalRoundBytes, emptyRoundBytes = 128, 2
+	isExempt := round.flags&roundIsOversized != 0 || round.flags&roundHasToken != 0 && len(round.rows) == 0
 	encoder := codec.NewEncoder(append(make([]byte, 0, len(input)+typicalRoundBytes), input...))
-	if serializeInputRound(encoder, round); len(encoder.GetBytes()) <= MaxInputBytes-emptyRoundBytes || round.flags&roundIsOversized != 0 {
+	if serializeInputRound(encoder, round); len(encoder.GetBytes()) <= MaxInputBytes-emptyRoundBytes || isExempt {
 		return encoder.GetBytes()
 	}
 	round.flags, round.rows = round.flags&^roundHasToken|roundIsOversized, nil

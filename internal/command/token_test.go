@@ -146,13 +146,15 @@ var tokenScripts = map[string]string{
 }
 
 func TestRefusedCommandLeavesNoRecord(t *testing.T) {
-	testutil.SetClusterVersion(t, 1) // TestLimitErrorUnderOnceIsRecorded covers later ones.
 	for name, test := range map[string]struct{ setup, refused, corrected string }{
 		"long value":   {"SET {e}a " + strings.Repeat("v", rowformat.MaxValueBytes), "APPEND {e}a x", "APPEND {e}a x => :2"},
 		"many refunds": {"SET {e}a v" + repeatFormat("\nONEXPIRE {e}a {e}%d 1", 16), "ONEXPIRE {e}a {e}b 1", "ONEXPIRE {e}a {e}b 1 => +OK"},
 		"bad duration": {"SET {e}a v", "GETEX {e}a EX 0", "GETEX {e}a EX 1 => v"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "bad duration" {
+				testutil.SetClusterVersion(t, 1) // Later ones record a limit; see TestLimitErrorUnderOnceIsRecorded.
+			}
 			database := newDatabase(t)
 			database.runScript(test.setup)
 			refusal := database.runLine(test.refused)

@@ -12,6 +12,6 @@ The first two change rows, so they need cluster version 2. Each costs one token 
 
 Putting the count into the payload would have kept it, but the token's fingerprint covers the payload, so a repeat at another node would then be a different command.
 
-`TestRefusedCommandLeavesNoRecord` asserted the second bug. It now pins cluster version 1, whose execution must not change.
+`TestRefusedCommandLeavesNoRecord` asserted the second bug. Its two cases of limits now pin cluster version 1, whose execution must not change.
 In `TestDuplicateOfWriteOverLimitCannotCommitOnceSettled` the duplicate now gets its first reply instead of `-ABORTED`.
 A first attempt recorded bad arguments too, which two tests of the documented rule caught.
