@@ -14,9 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/vurelia/onetrip/internal/testing/testutil"
-
 	"github.com/vurelia/onetrip/internal/testing/crashfs"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // Disk is a file system that calls a hook before every operation that modifies it.
