@@ -27,7 +27,7 @@ func (g *generator) drawBooking() *operation {
 		return g.buildStockRead(seatCount)
 	}
 	o, isRelease := g.newOperation(), g.drawPercent(10)
-	for _, show := range g.random.Perm(showCount)[:1+g.random.IntN(2)] {
+	for _, show := range g.random.Perm(showCount)[:g.drawSlotCount(2)] {
 		keys := g.listShowKeys(show)
 		stock, seat := keys[0], drawElement(g.random, keys[1:]...)
 		o.keys = append(o.keys, seat)

@@ -20,10 +20,13 @@ func (g *generator) drawBoundaryWrites() (pipeline []*operation) {
 		command := drawElement(g.random,
 			request{"SET", key, value}, request{"SET", key, value}, request{"SET", key, value, "EXAT", deadline}, request{"SET", key, "1", "PX", "300"},
 			request{"EXPIREAT", key, deadline}, request{"EXPIREAT", key, deadline}, request{"PERSIST", key}, request{"DEL", key}, request{"DEL", key},
-			request{"APPEND", key, value}, request{"APPEND", key, value}, request{"INCR", key}, request{"RENAME", key, g.drawBoundaryKey()},
+			request{"APPEND", key, value}, request{"APPEND", key, value}, request{"INCR", key},
 			request{"HSET", key, fmt.Sprint(g.random.IntN(10)), value}, request{"RPUSH", key, value}, request{"LPOP", key})
 		if g.drawPercent(1) {
 			command = request{"SETRANGE", key, strconv.Itoa(maxValueBytes - 1), "v"}
+		}
+		if g.allowsSeveralSlots() && g.drawPercent(5) {
+			command = request{"RENAME", key, g.drawBoundaryKey()}
 		}
 		o := g.newOperation(command)
 		o.keys, o.isWrite, o.token, o.allowedErrors = []string{key}, true, drawElement(g.random, "", o.id), []string{"ERR", "WRONGTYPE", "EXECABORT"}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 )
 
 // scriptSource runs the commands in ARGV[1], and returns their replies.
@@ -16,14 +17,16 @@ return replies`
 
 // generator draws operations. It is safe for concurrent use if random is.
 type generator struct {
-	random *rand.Rand
-	// objects has those of each tag, the counter first.
+	Mix       Mix
+	random    *rand.Rand
+	startTime time.Time
+	// objects has those of each tag, the counter first and the fields of the large hash last.
 	objects        [][]*object
 	operationCount atomic.Int64
 }
 
 func newGenerator(random *rand.Rand) *generator {
-	g := &generator{random: random}
+	g := &generator{Mix: drawMix(random), random: random, startTime: time.Now()}
 	for _, index := range random.Perm(10 * tagCount)[:tagCount] {
 		g.objects = append(g.objects, listObjects(formatTag(index)))
 	}
@@ -35,6 +38,18 @@ func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
 }
 
 func (g *generator) drawPercent(percent int) bool { return g.random.IntN(100) < percent }
+
+func (g *generator) allowsSeveralSlots() bool {
+	return time.Since(g.startTime) >= g.Mix.SingleSlotDuration
+}
+
+// drawSlotCount returns the number of slots of a transaction.
+func (g *generator) drawSlotCount(maxCount int) int {
+	if !g.allowsSeveralSlots() {
+		return 1
+	}
+	return 1 + g.random.IntN(maxCount)
+}
 
 func (g *generator) getTag(index int) string { return g.objects[index][0].tag }
 
@@ -49,15 +64,18 @@ func (g *generator) drawPipeline() (pipeline []*operation) {
 		counters = append(counters, g.objects[index][0])
 		objects = append(objects, g.objects[index][0], drawElement(g.random, g.objects[index][1:]...))
 	}
-	for range drawElement(g.random, 1, 1, 2, 4, 8, 16) {
-		switch percent := g.random.IntN(100); {
-		case percent < 30:
+	for range max(1, g.Mix.MaxPipelineLength>>g.random.IntN(6)) {
+		switch drawElement(g.random, g.Mix.Kinds...) {
+		case kindSingleObject:
 			pipeline = append(pipeline, g.drawCommand(g.drawSubset(objects, 1)))
-		case percent < 55:
+		case kindSeveralObjects:
+			pipeline = append(pipeline, g.drawCommand(g.drawSubset(objects, g.drawSlotCount(3))))
+		case kindMultiGet:
 			pipeline = append(pipeline, g.buildMultiGet(g.drawSubset(counters, 1+g.random.IntN(len(counters)))))
-		case percent < 70:
-			pipeline = append(pipeline, g.drawCommand(g.drawSubset(objects, 1+g.random.IntN(3))))
-		case percent < 80:
+		case kindLargeHash:
+			ofTag := drawElement(g.random, g.objects...)
+			pipeline = append(pipeline, g.drawCommand(g.drawSubset(ofTag[len(ofTag)-versionedMemberCount:], 1)))
+		case kindBooking:
 			pipeline = append(pipeline, g.drawBooking())
 		default:
 			pipeline = append(pipeline, g.drawBoundaryWrites()...)
@@ -104,15 +122,15 @@ func (g *generator) drawCommand(objects []*object) *operation {
 			o.channel, o.requests = target.key, append(o.requests, request{"PUBLISH", target.key, o.id})
 		}
 	}
-	if o.isWrite && g.drawPercent(10) {
+	if o.isWrite && (g.allowsSeveralSlots() || tags[0] == g.getTag(0)) && g.drawPercent(10) {
 		o.queue = g.getQueue()
 		o.keys, o.requests, tags = append(o.keys, o.queue), append(o.requests, request{"RPUSH", o.queue, o.id}), append(tags, g.getTag(0))
 	}
-	if o.isWrite && g.drawPercent(50) {
+	if o.isWrite && g.drawPercent(g.Mix.TokenPercent) {
 		o.token = o.id
 	}
 	switch {
-	case g.drawPercent(25):
+	case g.drawPercent(g.Mix.ScriptPercent):
 		g.wrapInScript(o, tags)
 	case len(o.requests) > 1 || g.drawPercent(10):
 		o.wrapInTransaction()

@@ -12,7 +12,9 @@ const waiterTimeoutSeconds = 2
 
 func (g *generator) getTakenJobs() string { return g.getTag(1) + "taken" }
 
+// runWaiter starts late if its two lists may not yet be in one command.
 func (l *Load) runWaiter(address string) {
+	time.Sleep(l.Mix.SingleSlotDuration)
 	for ; !l.isStopped.Load(); time.Sleep(time.Duration(l.random.Float64() * float64(retryInterval))) {
 		o := l.newOperation(request{"BLMOVE", l.getQueue(), l.getTakenJobs(), "LEFT", "RIGHT", fmt.Sprint(waiterTimeoutSeconds)})
 		o.isWrite, o.blockDuration = true, waiterTimeoutSeconds*time.Second

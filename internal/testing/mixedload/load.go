@@ -37,7 +37,6 @@ type Options struct {
 type Load struct {
 	*generator
 	options   Options
-	startTime time.Time
 	isStopped atomic.Bool
 	// writing has the goroutines that send commands, and subscribing those of the subscribers.
 	writing, subscribing sync.WaitGroup
@@ -66,7 +65,7 @@ func (s *lockedSource) Uint64() uint64 {
 func Start(options Options) (*Load, error) {
 	l := &Load{
 		generator: newGenerator(rand.New(&lockedSource{source: rand.NewPCG(options.Seed, 0)})), options: options,
-		startTime: time.Now(), idleConnections: map[string][]*connection{},
+		idleConnections: map[string][]*connection{},
 	}
 	for index := range tagCount {
 		for _, command := range listPreloadRequests(l.getTag(index)) {

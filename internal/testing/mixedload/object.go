@@ -13,8 +13,8 @@ const (
 	tagCount = 12
 	// The large hashes and sorted sets have about 4 MiB in all.
 	largeMemberCount, largeMemberBytes = 500, 350
-	// versionedMemberCount members of each large collection are objects.
-	versionedMemberCount = 6
+	// versionedMemberCount fields of each large hash are objects.
+	versionedMemberCount = 12
 	// appendedBytes makes a string a long value after a few writes.
 	appendedBytes = 500
 )
@@ -78,12 +78,12 @@ func listObjects(tag string) (objects []*object) {
 	addObject("", 1, request{"SCARD", tag + "set"}, request{"SADD", tag + "set", "$ID"}, request{"SCARD", tag + "set"})
 	addObject("", 1, request{"XLEN", tag + "stream"}, request{"XADD", tag + "stream", "0-*", "id", "$ID"})
 	addObject("", 1, request{"BITFIELD_RO", tag + "bitmap", "GET", "u32", "5"}, request{"BITFIELD", tag + "bitmap", "INCRBY", "u32", "5", "1"})
+	for _, member := range []string{formatMember(0), formatMember(largeMemberCount / 2)} {
+		addObject(member, 1, request{"ZSCORE", tag + "zset", member}, request{"ZINCRBY", tag + "zset", "1", member})
+	}
 	for index := range versionedMemberCount {
 		member := formatMember(index * largeMemberCount / versionedMemberCount)
 		addObject(member, 1, request{"HGET", tag + "hash", member}, request{"HINCRBY", tag + "hash", member, "1"})
-		if index%3 == 0 {
-			addObject(member, 1, request{"ZSCORE", tag + "zset", member}, request{"ZINCRBY", tag + "zset", "1", member})
-		}
 	}
 	return objects
 }

@@ -144,6 +144,7 @@ func startMixedRun(t *testing.T, seed uint64) *mixedRun {
 	var err error
 	r.load, err = mixedload.Start(options)
 	testutil.RequireNoError(t, err)
+	t.Logf("mix: %+v", r.load.Mix)
 	return r
 }
 
