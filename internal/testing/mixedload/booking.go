@@ -21,10 +21,10 @@ func (g *generator) listShowKeys(show int) []string {
 	return keys
 }
 
-// drawBooking returns a cart of holds with refunds, the release of a hold, or a read of all shows.
+// drawBooking returns a cart of holds with refunds, the release of a hold, or a read of shows.
 func (g *generator) drawBooking() *operation {
 	if g.drawPercent(40) {
-		return g.buildStockRead(seatCount)
+		return g.buildStockRead(g.drawSlotCount(showCount), seatCount)
 	}
 	o, isRelease := g.newOperation(), g.drawPercent(10)
 	for _, show := range g.random.Perm(showCount)[:g.drawSlotCount(2)] {
@@ -43,15 +43,15 @@ func (g *generator) drawBooking() *operation {
 	return o
 }
 
-// buildStockRead returns an MGET which checks that each show's stock lacks exactly its held seats, and that those are at most maxHeldCount.
-func (g *generator) buildStockRead(maxHeldCount int) *operation {
+// buildStockRead returns an MGET of the first shows, which checks that each show's stock lacks exactly its held seats, and that those are at most maxHeldCount.
+func (g *generator) buildStockRead(readShowCount, maxHeldCount int) *operation {
 	o := g.newOperation()
-	for show := range showCount {
+	for show := range readShowCount {
 		o.keys = append(o.keys, g.listShowKeys(show)...)
 	}
 	o.requests, o.hasArrayReply = []request{append(request{"MGET"}, o.keys...)}, true
 	o.checkResults = func(results []resp.Value) error {
-		for show := range showCount {
+		for show := range readShowCount {
 			values, heldCount := results[show*(1+seatCount):][:1+seatCount], 0
 			for _, seat := range values[1:] {
 				if seat.Type != resp.TypeNull {

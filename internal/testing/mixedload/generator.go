@@ -60,7 +60,7 @@ func (g *generator) newOperation(requests ...request) *operation {
 // drawPipeline returns operations that have many keys in common.
 func (g *generator) drawPipeline() (pipeline []*operation) {
 	var objects, counters []*object
-	for _, index := range g.random.Perm(tagCount)[:2+g.random.IntN(3)] {
+	for _, index := range g.random.Perm(g.Mix.HotTagCount)[:2+g.random.IntN(3)] {
 		counters = append(counters, g.objects[index][0])
 		objects = append(objects, g.objects[index][0], drawElement(g.random, g.objects[index][1:]...))
 	}

@@ -173,9 +173,9 @@ func (l *Load) Stop(areDeadlinesExact bool) (*History, error) {
 	l.isStopped.Store(true)
 	l.writing.Wait()
 	time.Sleep(maxHoldMilliseconds*time.Millisecond + expiryMargin)
-	reads := []*operation{l.buildStockRead(seatCount)}
+	reads := []*operation{l.buildStockRead(showCount, seatCount)}
 	if areDeadlinesExact {
-		reads[0] = l.buildStockRead(0)
+		reads[0] = l.buildStockRead(showCount, 0)
 	}
 	for _, objects := range l.objects {
 		for _, target := range objects {

@@ -21,16 +21,18 @@ const (
 // Mix has the proportions of a load. They differ widely between seeds, because some bugs need one feature to be frequent, and others one to be absent.
 type Mix struct {
 	// Kinds has each kind of operation as often as its weight.
-	Kinds                       []operationKind
+	Kinds []operationKind
+	// HotTagCount is the number of tags from which a pipeline draws its objects.
+	HotTagCount                 int
 	MaxPipelineLength           int
 	ScriptPercent, TokenPercent int
-	// SingleSlotDuration is the start of the load in which only MGET names several slots.
+	// SingleSlotDuration is the start of the load in which only an MGET of counters names several slots.
 	SingleSlotDuration time.Duration
 }
 
 func drawMix(random *rand.Rand) Mix {
 	mix := Mix{
-		Kinds: []operationKind{kindSingleObject}, MaxPipelineLength: drawElement(random, 8, 16, 48),
+		Kinds: []operationKind{kindSingleObject}, HotTagCount: drawElement(random, 4, tagCount), MaxPipelineLength: drawElement(random, 8, 16, 48),
 		ScriptPercent: drawElement(random, 0, 25, 70), TokenPercent: drawElement(random, 10, 50), SingleSlotDuration: drawElement(random, 0, 0, 10*time.Second),
 	}
 	for kind := range operationKindCount {

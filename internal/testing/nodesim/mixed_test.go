@@ -58,13 +58,16 @@ func drawMixedPlan(random *rand.Rand) mixedPlan {
 		DelayDivisor: []int{1, 4}[random.IntN(2)],
 	}
 	if random.IntN(2) == 0 {
-		plan.DelayDivisor, plan.AddsNodes = 8, random.IntN(3) == 0
+		plan.SiteCount, plan.DelayDivisor, plan.AddsNodes = 3, 8, random.IntN(3) == 0 // A resize of five sites takes minutes of real time.
 		plan.PartitionCounts = [][]int{{3, 2}, {1, 2}, {4, 3}}[random.IntN(3)]
 	}
 	for _, kind := range random.Perm(int(mixedFaultKindCount))[:1+random.IntN(5)] {
 		if kind != int(faultWipe) { // Beside another fault or a resize, a wipe can need an operator.
 			plan.FaultKinds = append(plan.FaultKinds, faultKind(kind))
 		}
+	}
+	if random.IntN(3) == 0 { // Only this fault makes transactions wait at healthy replicas until their deadlines.
+		plan.FaultKinds = append(plan.FaultKinds, faultPartitionPause)
 	}
 	return plan
 }
