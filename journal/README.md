@@ -151,10 +151,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
+- [Clients, connectors and the forms of commands](reviews/clients-at-05be01f4.md)
 - [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
 - [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
 - [Review of collections and blocking pops](reviews/collections.md)
+- [Replication and storage at 05be01f4](reviews/core-at-05be01f4.md)
+- [What the fixes after 05be01f4 cost together](reviews/cost-of-the-fixes-after-05be01f4.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
@@ -162,6 +165,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
 - [Review of the seal conditions and the varying request timeout](reviews/failover-and-request-timeout.md)
 - [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
+- [Review of the fixes in the front end](reviews/front-end-fixes.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
@@ -169,6 +173,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of local reads](reviews/local-reads.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
+- [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
@@ -181,6 +186,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [One share on seven machines](reviews/seven-machines.md)
+- [Review of the fixes of slot moves and of the order of reads](reviews/slot-moves-and-read-order.md)
 - [Review of the sorted layers and of transfers by difference](reviews/sorted-layers.md)
 - [Review of the status page and the health](reviews/status-page-and-health.md)
 - [Review of the compaction fix, change files and object reuse](reviews/storage-and-reuse.md)
@@ -192,32 +198,42 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Bugs
 
+- [`accept-time` moved an absolute deadline](bugs/accept-time-moves-absolute-deadline.md)
 - [`redis.acl_check_cmd` panicked in the compilation of `EVAL`](bugs/acl-check-in-token-probe.md)
 - [`scheme set` and `verify` failed when a partition was deleted](bugs/admin-commands-fail-during-shrink.md)
 - [Admission refused after 333 ms, and its throttle outlasted an overload](bugs/admission-sheds-early.md)
 - [redis-py's asyncio cluster client does not fail over](bugs/asyncio-client-keeps-replica-role.md)
 - [A returning replica took a snapshot although its peers had the log](bugs/backlog-starves-later-streams.md)
 - [A backup during a restore was empty, with exit status 0](bugs/backup-during-restore-is-empty.md)
+- [A backup without its change log counted as intact, and none had the notification setting](bugs/backup-lacks-change-log-or-setting.md)
 - [A finished backup was gone after a power loss](bugs/backup-lost-after-power-loss.md)
 - [A backup's manifest was readable by everyone](bugs/backup-manifest-is-readable.md)
 - [A backup at a restarted node reorders a hold and its counter](bugs/backup-reorders-deadlines.md)
 - [The booking checks miss lost orders, half holds and wrong counter replies](bugs/bench-misses-lost-orders.md)
+- [Writes to a large bitmap ended a following backup](bugs/bitmap-writes-end-following-backup.md)
 - [A blocked coordinator was never replaced, and a panic could hang](bugs/blocked-coordinator-is-never-replaced.md)
+- [Blocked clients are in no memory budget](bugs/blocked-readers-exceed-memory.md)
 - [`reconfigure` counted a blocked replica as redundancy](bugs/blocked-replica-counts-as-redundancy.md)
 - [A node with a blocked disk stayed ready and failed its clients](bugs/blocked-replica-stays-ready.md)
+- [`XREAD BLOCK` with the ID `+` skips entries](bugs/blocking-read-of-last-entry-skips-entries.md)
+- [A blocking read of a long key hangs](bugs/blocking-read-of-long-key-hangs.md)
 - [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
 - [A log write without direct I/O blocks the fibers](bugs/buffered-log-write-blocks-fibers.md)
 - [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
+- [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
+- [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
+- [A waiter that has closed still pops](bugs/closed-waiter-pops-member.md)
 - [Cluster clients kept using a dead node](bugs/cluster-client-keeps-dead-node.md)
 - [Cluster clients stay with a silent node](bugs/cluster-client-keeps-silent-node.md)
 - [At shard addresses, a library sends one key's `ONCE` writes to different nodes](bugs/cluster-client-reorders-once.md)
 - [The cluster time jumped ahead after most sites rebooted](bugs/cluster-time-jumps-after-reboots.md)
 - [`reconfigure` and `trust-disk` never timed out](bugs/commands-never-time-out.md)
 - [Two different commands shared a token's reply](bugs/commands-share-token-reply.md)
+- [Concurrent calls share one random result or one TIME](bugs/concurrent-calls-share-results.md)
 - [Two exports that appended to one file lost lines](bugs/concurrent-exports-lose-lines.md)
 - [Concurrent `scheme set` commands did not return](bugs/concurrent-scheme-sets-do-not-return.md)
 - [Wrong deadlines while the sites disagreed on the time](bugs/conditional-expire-in-open-interval.md)
@@ -225,9 +241,12 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Connection commands accept arguments that Redis refuses](bugs/connection-commands-differ-from-redis.md)
 - [Many connections on a slow detour got unknown outcomes](bugs/connections-exceed-detour-lease.md)
 - [Two unfinished imports each demanded `--continues` of the other](bugs/continued-imports-demand-each-other.md)
+- [The conversion of an earlier store needs more space than documented](bugs/conversion-needs-more-space.md)
 - [A longer route refused costly operations of light connections](bugs/costly-operation-is-shed.md)
 - [A crash directly after a reply hid a lost write](bugs/crash-after-reply-hides-lost-write.md)
 - [A crash during the transfer of a log counted as a lost disk](bugs/crash-during-log-transfer.md)
+- [A crash lost audit records](bugs/crash-loses-audit-records.md)
+- [A cut had only the later of two unrelated writes](bugs/cut-has-later-of-unrelated-writes.md)
 - [One cut link blocked a reconfiguration](bugs/cut-link-blocks-reconfiguration.md)
 - [A resumed move chose a damaged copy of the log](bugs/damaged-log-copy-is-chosen.md)
 - [Keys whose long values were deleted keep slowing pipelines](bugs/deleted-long-values-slow-pipelines.md)
@@ -236,15 +255,20 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An idle cluster refused a pipeline that went through another site](bugs/detour-refuses-pipeline.md)
 - [A busy site's detour took up to three round trips](bugs/detour-takes-three-round-trips.md)
 - [A healthy site sent writes to the site that had just failed](bugs/detour-to-silent-site.md)
+- [Diagnostics showed secrets, omitted patterns, and needed too high a role](bugs/diagnostics-show-secrets.md)
 - [Reads of several slots fall behind on an idle cluster](bugs/disjoint-reads-fall-behind.md)
 - [Distant sites kept the rows of every expired key](bugs/distant-sites-keep-tombstones.md)
+- [A read that a slot move divided crashed its node, or saw a later write](bugs/divided-read-crashes-router.md)
 - [The documented restart and upgrade failed](bugs/documented-procedures-fail.md)
+- [Five documented recipes went wrong](bugs/documented-recipes-go-wrong.md)
 - [A drain, `QUIT` or a protocol error discarded the replies of executed writes](bugs/drain-discards-replies.md)
 - [A node that restarts with an earlier file dials an old peer address](bugs/earlier-file-overrides-peer-address.md)
 - [An ended counter returned while the sites disagreed on the time](bugs/elapsed-counter-is-recreated.md)
 - [An overdue counter took a later hold's refund with it](bugs/elapsed-counter-loses-later-refund.md)
+- [Empty elements evade the limit on a reply](bugs/empty-elements-evade-reply-limit.md)
 - [`reconfigure` made an empty node join a lost cluster](bugs/empty-node-joins-lost-cluster.md)
 - [An empty node did not join after another node's address changed](bugs/empty-node-misses-address-change.md)
+- [The cached inputs of transactions exceeded a small node's memory](bugs/exchange-caches-exceed-memory.md)
 - [A replica that could not serve kept its requests](bugs/excluded-replica-keeps-requests.md)
 - [An expired counter returned, and keys with one deadline expired in part](bugs/expired-counter-returns.md)
 - [An export and its import revived an ended sale's counter](bugs/export-revives-ended-counter.md)
@@ -262,9 +286,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cause of a failed start was not a log record](bugs/fatal-error-is-not-a-log-record.md)
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
+- [`backup --follow` waited indefinitely for nodes that were gone](bugs/follower-keeps-outdated-addresses.md)
 - [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
 - [The delegate of a frozen epoch looks delayed for good](bugs/frozen-delegate-looks-delayed.md)
 - [A full disk repeats a snapshot transfer](bugs/full-disk-repeats-snapshot.md)
+- [valkey-glide and node-redis lose the guard of a transaction](bugs/glide-and-node-redis-lose-guards.md)
 - [A library can separate a write from its guard, or send it twice](bugs/guard-on-another-connection.md)
 - [Headers grow with every epoch while a site is down](bugs/headers-grow-with-epochs.md)
 - [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
@@ -278,6 +304,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An unreachable TLS client delayed a drain](bugs/idle-tls-client-delays-drain.md)
 - [Releases by `EXPIRE seat 0` make pipelines time out](bugs/immediate-expiries-stall-pipelines.md)
 - [An import merged keys with invalid UTF-16](bugs/import-alters-invalid-utf16.md)
+- [An import reset a held counter, and changed what it could not copy](bugs/import-copies-inexactly.md)
 - [An import deleted the keys of another source](bugs/import-deletes-keys-of-another-source.md)
 - [An import from a stalled Redis replica exited 0 with an old value](bugs/import-from-stalled-replica.md)
 - [An import missed a change of the file on standard input](bugs/import-misses-change-on-standard-input.md)
@@ -286,14 +313,18 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An import revived the refund of an ended sale](bugs/import-revives-ended-refund.md)
 - [An import sent the Redis password in clear text](bugs/import-sends-password-in-clear-text.md)
 - [An interrupted import stopped refunds](bugs/import-stops-refunds.md)
+- [Imported slots got no refunds while their source had no majority](bugs/imported-slots-are-not-swept.md)
 - [A partition's inbox has no bound on its bytes](bugs/inbox-exceeds-memory.md)
 - [`redis-cli --stat` shows no keys](bugs/info-lacks-key-count.md)
 - [A repeated `init` turned a lost partition into an empty one](bugs/init-empties-lost-partition.md)
+- [Inputs of transactions filled the healthy disks while a site was down](bugs/inputs-fill-disks.md)
 - [A mutation survives now and then](bugs/intermittent-mutation.md)
 - [At shard addresses, ioredis ran `EXEC` without its `WATCH` on a healthy site](bugs/ioredis-exec-misses-watch.md)
+- [ioredis loses its subscriptions after an outage](bugs/ioredis-loses-subscription-after-outage.md)
 - [A joining node panicked](bugs/joining-node-panics.md)
 - [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
+- [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
 - [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
 - [A restarted replica reported a lag of 146 years](bugs/lag-of-146-years.md)
 - [A repeated large `EXISTS` panics the node](bugs/large-read-panics.md)
@@ -302,14 +333,21 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One token made every backup fail](bugs/large-token-blocks-backups.md)
 - [One late command made an idle node refuse other clients](bugs/late-command-throttles-idle-node.md)
 - [A write that was returned late throttled an idle node](bugs/late-returned-write-throttles-idle-node.md)
+- [A lexical range selects the wrong members if scores differ](bugs/lexical-range-selects-wrong-members.md)
 - [Libraries do not know the keys of Onetrip's own commands](bugs/libraries-miss-keys-of-own-commands.md)
+- [Libraries reorder bare commands, or run them unguarded](bugs/libraries-reorder-or-unguard-bare-commands.md)
+- [Default scripts of queue libraries exceed the limits](bugs/library-scripts-exceed-limits.md)
+- [A write's duplicate got another result than its first attempt](bugs/limit-error-leaves-token-open.md)
+- [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
+- [A deadline on a key of about 4 KiB halts the replicas](bugs/long-key-deadline-halts-replicas.md)
 - [A pipeline on long values was refused by the node that had just written them](bugs/long-values-lose-their-recorded-size.md)
 - [A pipeline of writes on another node's long values was refused](bugs/long-values-of-another-node.md)
 - [A long value in an `MSET` slows a counter's later writes](bugs/long-write-slows-counter.md)
 - [The length of a Lua table with nil differed from Redis](bugs/lua-table-length.md)
 - [A mass expiry failed unrelated writes](bugs/mass-expiry-fails-writes.md)
 - [One rolled-back disk forked the membership](bugs/membership-forks.md)
+- [A transaction's message is overtaken](bugs/message-is-overtaken.md)
 - [`MGET` and `STALEGET` return a state that never existed](bugs/mget-returns-impossible-state.md)
 - [A slot move let a misrouted `ONCE` lose its order](bugs/misrouted-once-during-slot-move.md)
 - [A missing file of the token index discards an intact store](bugs/missing-index-file-discards-store.md)
@@ -322,36 +360,53 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A new partition ignored `scheme set`](bugs/new-partition-ignores-scheme.md)
 - [Earlier releases called an intact backup damaged](bugs/newer-backup-is-called-damaged.md)
 - [A node refuses the keys of a partition that serves](bugs/no-route-to-serving-partition.md)
+- [A node was ready during a restore](bugs/node-is-ready-during-restore.md)
+- [node-redis's cluster client loses a shard channel after an outage](bugs/node-redis-cluster-loses-shard-channel.md)
 - [A notification is missed silently around `CONFIG SET`](bugs/notification-missed-after-config-set.md)
+- [A node's earlier data directory counted as verified](bugs/old-data-directory-counts-as-verified.md)
 - [An older tombstone dropped a new hold's refund](bugs/old-tombstone-drops-refund.md)
+- [One wrong clock made holds last hours, or delayed all refunds](bugs/one-wrong-clock-delays-holds.md)
 - [A node that hung while opening its stores could not be replaced](bugs/opening-node-blocks-replacement.md)
 - [A node that was opening its stores neither drained nor followed the membership](bugs/opening-node-is-half-started.md)
+- [Three steps of an operator left a node unreachable](bugs/operator-steps-leave-wrong-addresses.md)
+- [Some reads of collections are refused at every call](bugs/ordinary-commands-are-always-refused.md)
 - [An outage looked healthy](bugs/outage-looks-healthy.md)
 - [Overwritten long values keep their disk space](bugs/overwritten-values-keep-disk-space.md)
 - [A backlog on a saturated detour got `-NOQUORUM`](bugs/paced-backlog-gets-noquorum.md)
+- [The page sweep prolonged the pause of a moving slot](bugs/page-sweep-prolongs-slot-pause.md)
 - [A write committed after a restricted user's RESOLVE had replied "aborted"](bugs/partial-abort.md)
 - [Partial requests exceeded a small node's memory](bugs/partial-requests-exceed-memory.md)
 - [A partly connected site runs out of memory](bugs/partly-connected-site-runs-out-of-memory.md)
+- [Parts of the listed libraries fail](bugs/parts-of-libraries-fail.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
+- [A pipelined `EXEC` runs behind a failed `WATCH`](bugs/pipelined-exec-ignores-failed-watch.md)
+- [A connection's reads went backwards, or missed its earlier write](bugs/pipelined-reads-out-of-order.md)
 - [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
 - [The processor count ignores a resize](bugs/processor-count-ignores-resize.md)
+- [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
+- [An MGET across partitions was no snapshot](bugs/reads-across-partitions-were-no-snapshot.md)
 - [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
 - [A snapshot's receiver loses its log when it becomes ready](bugs/ready-receiver-loses-its-log.md)
+- [A reboot with wrong clocks repeated a token, and ended a cart's hold](bugs/reboot-with-wrong-clocks-repeats-token.md)
 - [A rebooted majority refuses writes, and a wrong `trust-disk` loses them](bugs/rebooted-majority-refuses-writes.md)
 - [`redis-cli --cluster info` reported 499 keys of 300](bugs/redis-cli-miscounts-keys.md)
 - [At shard addresses, redis-py reordered a pipeline with `ONCE token MSETEX`](bugs/redis-py-reorders-once-msetex.md)
 - [A test failed with "Background save already in progress"](bugs/redis-save-refused-in-test.md)
+- [A refund to a fraction, or after BITOP, is dropped](bugs/refund-is-dropped.md)
 - [One command on a tree of refunds stalled its partition](bugs/refund-tree-stalls-partition.md)
 - [After an oversized request, an idle connection counted as stalled](bugs/refused-request-counts-as-stall.md)
 - [Importing a corrected counter lost a refund](bugs/rejected-counter-loses-refunds.md)
 - [A returning node stopped a site behind a cut link](bugs/relay-without-data.md)
+- [Connections under a removed CA stayed open](bugs/removed-authority-keeps-connections.md)
 - [A node that was to be removed could not restart](bugs/removed-node-cannot-restart.md)
+- [A removed node kept keys and values in its log](bugs/removed-node-keeps-log.md)
 - [One cut link made a removed node refuse its clients for good](bugs/removed-node-stops-forwarding.md)
 - [A removed user kept its access, and a renewed certificate was never loaded](bugs/removed-user-keeps-access.md)
+- [A removed user kept a stream, and access to a node that opened its stores](bugs/removed-user-keeps-open-access.md)
 - [A repaired node installs one snapshot after another](bugs/repair-repeats-snapshots.md)
 - [A right clock was corrected backwards after a suspend](bugs/repaired-clock-is-corrected-after-suspend.md)
 - [One connection's repeated `MGET` made its node refuse other clients' writes](bugs/repeated-mget-stalls-node.md)
@@ -365,8 +420,10 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A pipeline of `RESOLVE`s with long recorded replies failed other clients' writes](bugs/resolve-pipeline-stalls-partition.md)
 - [A node's restart delayed the holds that it had placed while the clocks disagreed](bugs/restart-delays-provisional-deadline.md)
 - [A restore could not finish after 24 hours](bugs/restore-cannot-resume-after-a-day.md)
+- [A restore kept the tokens of writes that the backup lacks](bugs/restore-keeps-tokens-of-absent-writes.md)
 - [A restored copy of a log counts as verified](bugs/restored-log-counts-as-verified.md)
 - [A restored runtime directory hid an old disk](bugs/restored-runtime-directory.md)
+- [A user with key patterns could use any channel](bugs/restricted-user-accesses-any-channel.md)
 - [A resumed import exited 0 without some keys](bugs/resumed-import-omits-keys.md)
 - [A resumed import repeated the refund of another import](bugs/resumed-import-repeats-refund.md)
 - [Retransmissions on long links fail commands](bugs/retransmissions-exclude-distant-sites.md)
@@ -380,6 +437,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A salvage could not read the store of a node that was being replaced](bugs/salvage-ignores-moving-replica.md)
 - [A salvage ignores an intact store whose log is damaged](bugs/salvage-ignores-store-without-log.md)
 - [A salvage lacks the write that caused a halt](bugs/salvage-lacks-last-answered-write.md)
+- [A salvage lost acknowledged writes, and split transactions](bugs/salvage-loses-and-splits-transactions.md)
 - [A salvage still passed two kinds of partial restore](bugs/salvage-misses-unfinished-restore.md)
 - [A salvage passed a half-restored cluster as complete](bugs/salvage-of-unfinished-restore.md)
 - [A salvage printed a time that was wrong by an hour](bugs/salvage-prints-wrong-time.md)
@@ -388,14 +446,18 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Refunds that saturate a counter depend on the order of removal](bugs/saturating-refunds-depend-on-order.md)
 - [Gigabytes of long values exceed a small node's memory](bugs/scan-of-long-values-exceeds-memory.md)
 - [`scheme set` skipped a partition that was being added](bugs/scheme-set-skips-new-partition.md)
+- [A script that reaches a command's limit keeps its earlier writes](bugs/script-above-size-limit-is-half-applied.md)
+- [A script's reply is taken for the node's own](bugs/script-reply-becomes-refusal.md)
 - [A seal committed the outdated stamp of a frozen node](bugs/seal-commits-outdated-stamp.md)
 - [A seal that contradicts every site names no cause](bugs/seal-contradicts-every-site.md)
 - [A seat map's read and a pipeline of expiries timed out](bugs/seat-map-read-times-out.md)
 - [A test expected `STALEGET` to show its own write](bugs/seat-map-test-reads-own-write.md)
+- [A settlement during a restore dropped a refund](bugs/settlement-during-restore-drops-refund.md)
 - [A silent site stayed live for up to 1.25 s](bugs/silent-site-stays-live.md)
 - [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
 - [Pipelined commands across slots failed while slots moved](bugs/slot-move-fails-pipelined-transactions.md)
 - [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
+- [A backlog of scripts took quadratic time to order](bugs/slot-queues-take-quadratic-time.md)
 - [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
 - [Slow disks at all sites gave `-NOQUORUM`](bugs/slow-disks-give-noquorum.md)
 - [One site's slow inbound links give `-UNKNOWN` at the other sites](bugs/slow-inbound-links-stall-other-sites.md)
@@ -403,6 +465,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Slow name lookups stopped every call between nodes](bugs/slow-name-lookup-stops-calls.md)
 - [A site with heavy jitter stopped the other two](bugs/slow-site-freezes-the-others.md)
 - [A small idle node refuses half of a bulk load](bugs/small-node-refuses-bulk-load.md)
+- [The filters of short rows exceeded `cache_bytes`](bugs/small-rows-exceed-cache.md)
 - [Pipelines of small `STALEGET`s got `-OVERLOADED`](bugs/small-stale-reads-are-refused.md)
 - [A snapshot replaced a contradicting history](bugs/snapshot-replaces-contradicting-history.md)
 - [The recipe said "sold out" while seats were left](bugs/sold-out-with-seats-left.md)
@@ -418,7 +481,10 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A node rewrote its whole store without end](bugs/starved-manual-compaction.md)
 - [`status` exited 0 while a replica was halted](bugs/status-hides-halted-replica.md)
 - [`status` and the log named a site that had been replaced](bugs/status-names-replaced-site.md)
+- [The status page is untrue during some faults](bugs/status-page-is-untrue.md)
 - [A client that reads slowly is reset](bugs/steady-reader-is-reset.md)
+- [`XADD` refuses an entry of exactly 1 MiB](bugs/stream-entry-at-its-limit-is-refused.md)
+- [A subscriber's patterns stall publishers](bugs/subscriber-patterns-stall-publishers.md)
 - [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
 - [Concurrent takeovers of one hold timed out](bugs/takeovers-of-a-hold-time-out.md)
 - [The in-memory test disk deadlocks in `Clone`](bugs/test-disk-deadlocks-in-clone.md)
@@ -427,17 +493,23 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)
 - [`ONCE` recorded a refusal](bugs/token-records-refusal.md)
 - [Tokens deduplicated nothing after clocks that were ahead were repaired](bugs/tokens-void-after-clock-repair.md)
+- [One expired key got pipelined MGETs refused](bugs/tombstone-made-reads-transactions.md)
 - [Tombstones make each flush rewrite the store](bugs/tombstones-rewrite-the-store.md)
 - [A topology reload made ioredis run `EXEC` without its `WATCH`](bugs/topology-reload-loses-watch.md)
 - [A transfer continued in another cluster](bugs/transfer-continues-in-another-cluster.md)
 - [A truncated export imported with exit status 0](bugs/truncated-export-imports.md)
+- [`trust-disk` accepted files that were overwritten in place](bugs/trust-disk-accepts-overwritten-files.md)
 - [`trust-disk` skipped a replica that a move had stopped](bugs/trust-disk-skips-moving-replica.md)
+- [A trusted majority could not start a stopped replica](bugs/trusted-majority-cannot-start-stopped-replica.md)
 - [TTL was hours too low while the sites disagreed on the time](bugs/ttl-is-wrong-in-open-interval.md)
 - [Two old disks and two late sites lose a sale](bugs/two-old-disks-lose-a-sale.md)
+- [Unbound refunds miscount while clocks disagree](bugs/unbound-refunds-miscount.md)
+- [One script within all limits stalls its partition](bugs/uncharged-work-stalls-partition.md)
 - [A committed payload that could not be decoded was skipped](bugs/undecodable-payload-is-skipped.md)
 - [The undo of a move blocked the replacement of a dead node](bugs/undone-move-blocks-repair.md)
 - [A halted replica served its wrong rows after an undone replacement](bugs/undone-move-serves-wrong-rows.md)
 - [An import refunded a hold that a damaged line had sold](bugs/unidentified-line-refunds-hold.md)
+- [An `-UNKNOWN` write followed later commands, with right clocks](bugs/unknown-write-follows-later-commands.md)
 - [An `-UNKNOWN` write overwrote the acknowledged write pipelined behind it](bugs/unknown-write-overwrites-pipelined-write.md)
 - [An `-UNKNOWN` write can take effect after a later command](bugs/unknown-write-takes-effect-late.md)
 - [A sudden loss of bandwidth gave many writes `-UNKNOWN`](bugs/unknown-writes-after-bandwidth-loss.md)
@@ -448,11 +520,16 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
 - [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)
 - [A restore or import never finished over 20 Mbit/s](bugs/upload-fails-on-slow-link.md)
+- [Tokens with many retentions made memory grow without bound](bugs/varied-token-retention-exceeds-memory.md)
 - [With a varying source address, ioredis lost its `WATCH` at shard addresses too](bugs/varying-source-address-loses-watch.md)
 - [`verify` kept failing on a healthy cluster](bugs/verify-fails-after-wrong-clock.md)
 - [`verify` passes while a replica serves a wrong row](bugs/verify-misses-row-table.md)
 - [verify waited a minute for halted replicas](bugs/verify-waits-for-halted-replicas.md)
+- [Waiters are overtaken, wake late or saturate their node](bugs/waiters-are-overtaken-or-late.md)
 - [A `WATCH` behind a full pipeline aborted an unrelated transaction](bugs/watch-behind-full-pipeline-aborts-transaction.md)
 - [Pipelined WATCHes had plain commands refused](bugs/watches-refuse-later-commands.md)
+- [A blocking read of many streams stalls its replica](bugs/wide-blocking-read-stalls-replica.md)
 - [A burst of writes restarts a snapshot transfer](bugs/write-burst-restarts-transfer.md)
+- [Writes overtook the steps that copy a collection's pages](bugs/writes-overtake-copied-pages.md)
+- [One wrong clock made a restore lose all later writes](bugs/wrong-clock-dates-followed-changes.md)
 - [A node with a faulty clock failed writes that another site could serve](bugs/wrong-clock-fails-own-writes.md)
