@@ -3,6 +3,7 @@
 package nodesim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,6 +73,8 @@ func drawMixedPlan(random *rand.Rand) mixedPlan {
 	return plan
 }
 
+func (p mixedPlan) hasRightClocks() bool { return !slices.Contains(p.FaultKinds, faultClockSkew) }
+
 // mixedRun is one seed of TestMixedLoadUnderRandomFaults.
 type mixedRun struct {
 	procedure
@@ -80,37 +83,29 @@ type mixedRun struct {
 	load   *mixedload.Load
 	// stalledAddresses are those of the nodes at which a reply may be late.
 	stalledAddresses []string
+	// These are the starts of the phases, in the time of the history.
+	healthyStart, faultStart, serviceStart time.Duration
 }
 
 func TestMixedLoadUnderRandomFaults(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		r := startMixedRun(t, seed)
-		loadStart := r.load.GetTime()
-		time.Sleep(mixedHealthyDuration)
-		faultStart := r.load.GetTime()
-		if err := r.runFaultsAndResizes(); err != nil {
-			t.Errorf("resize: %v", err)
-		}
-		time.Sleep(resumptionLimit)
-		serviceStart := r.load.GetTime()
-		time.Sleep(mixedHealthyDuration)
-		hasRightClocks := !slices.Contains(r.plan.FaultKinds, faultClockSkew)
-		history, err := r.load.Stop(hasRightClocks)
-		t.Logf("%s; trace digest %x", history.FormatSummary(), r.network.GetTraceDigest())
+		r := startMixedRun(t, seed, drawMixedPlan)
+		history, err := r.recordHistory()
 		for _, check := range []struct {
 			name string
 			err  error
 		}{
-			{"final state", err},
+			{"resizes and final state", err},
 			{"replies", history.CheckReplies()},
 			{"strict serializability", history.CheckOrder(mixedload.OrderRules{})},
 			{"order on a connection", history.CheckOrder(mixedload.OrderRules{HasConnectionOrder: true})},
-			{"order after -UNKNOWN", history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: hasRightClocks})},
+			// TestReadOfSeveralPartitionsFollowsUnknownWrite has this check across keys.
+			{"order after -UNKNOWN", history.CheckOrderOfEachObject(mixedload.OrderRules{HasUnknownOrder: r.plan.hasRightClocks()})},
 			{"jobs", history.CheckJobs()},
 			{"messages", history.CheckMessages()},
 			{"reply times", history.CheckReplyTimes(ReplyLimit, r.stalledAddresses)},
-			{"service before the faults", history.CheckService(loadStart, faultStart)},
-			{"service after the faults", history.CheckService(serviceStart, r.load.GetTime())},
+			{"service before the faults", history.CheckService(r.healthyStart, r.faultStart)},
+			{"service after the faults", history.CheckService(r.serviceStart, r.load.GetTime())},
 			{"digests", r.verifyReplicas(t.Context())},
 		} {
 			if check.err != nil {
@@ -120,11 +115,11 @@ func TestMixedLoadUnderRandomFaults(t *testing.T) {
 	})
 }
 
-func startMixedRun(t *testing.T, seed uint64) *mixedRun {
+func startMixedRun(t *testing.T, seed uint64, drawPlan func(*rand.Rand) mixedPlan) *mixedRun {
 	fiber.SetSimulator(getCurrentThread)
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must not end before its last timeouts.
 	r := &mixedRun{random: rand.New(rand.NewPCG(seed, 1))}
-	r.plan = drawMixedPlan(r.random)
+	r.plan = drawPlan(r.random)
 	t.Logf("plan: %+v", r.plan)
 	sites := keepFirstSites(newBookingLoad(t, time.Minute), r.plan.SiteCount)
 	for _, roundTrips := range sites.Topology.RoundTrips {
@@ -149,6 +144,19 @@ func startMixedRun(t *testing.T, seed uint64) *mixedRun {
 	testutil.RequireNoError(t, err)
 	t.Logf("mix: %+v", r.load.Mix)
 	return r
+}
+
+func (r *mixedRun) recordHistory() (*mixedload.History, error) {
+	r.healthyStart = r.load.GetTime()
+	time.Sleep(mixedHealthyDuration)
+	r.faultStart = r.load.GetTime()
+	resizeError := r.runFaultsAndResizes()
+	time.Sleep(resumptionLimit)
+	r.serviceStart = r.load.GetTime()
+	time.Sleep(mixedHealthyDuration)
+	history, err := r.load.Stop(r.plan.hasRightClocks())
+	r.t.Logf("%s; trace digest %x", history.FormatSummary(), r.network.GetTraceDigest())
+	return history, errors.Join(resizeError, err)
 }
 
 // runFaultsAndResizes returns once the faults and the last resize have ended.
