@@ -95,13 +95,14 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 	}
 }
 
-func TestStalledTransferFailsInsteadOfBlockingTheWriter(t *testing.T) {
+func TestStalledTransferOmitsChangesInsteadOfBlockingTheWriter(t *testing.T) {
 	source := newChangingSource(t, largeLimits)
 	source.disk.SetAvailableBytes(maxQueuedChangeBytes)
 	snapshot := source.takeSnapshotWithChanges(t)
 	source.writeBurst()
-	if err := writeSnapshot(snapshot, io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
-		t.Fatalf("writeSnapshot returned %v with %d queues, expected errTransferTooSlow and none", err, len(source.changeQueues))
+	testutil.RequireNoError(t, writeSnapshot(snapshot, io.Discard))
+	if err := snapshot.changes.err; !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 || len(source.listSpillFiles(t)) > 0 {
+		t.Fatalf("the queue has the error %v, with %d queues; expected errTransferTooSlow, no queue and no file", err, len(source.changeQueues))
 	}
 }
 

@@ -1,9 +1,9 @@
 package statemachine
 
 import (
+	"bytes"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -11,6 +11,7 @@ import (
 type rewritingLink struct {
 	source       *changingSource
 	pendingBytes int
+	stream       bytes.Buffer
 }
 
 const (
@@ -35,7 +36,7 @@ func (l *rewritingLink) Write(data []byte) (int, error) {
 	for l.pendingBytes += rewriteFactor * len(data); l.pendingBytes >= rewrittenRowCount*rewrittenRowBytes; l.pendingBytes -= rewrittenRowCount * rewrittenRowBytes {
 		l.rewriteRows()
 	}
-	return len(data), nil
+	return l.stream.Write(data)
 }
 
 // Each rewrite changes two bits of a row, so the log of these writes would fit the link many times.
@@ -43,5 +44,18 @@ func TestTransferEndsBesideSmallChangesOfLongRows(t *testing.T) {
 	testutil.SkipIfShort(t)
 	link := rewritingLink{source: newChangingSource(t, largeLimits)}
 	link.rewriteRows()
-	knownissue.ExpectFailure(t, func() error { return writeSnapshot(link.source.takeSnapshotWithChanges(t), &link) })
+	testutil.RequireNoError(t, writeSnapshot(link.source.takeSnapshotWithChanges(t), &link))
+
+	target := newChangingSource(t, largeLimits)
+	staged, err := target.ReceiveSnapshot(&link.stream, nil)
+	testutil.RequireNoError(t, err)
+	installed, err := target.Install(staged)
+	testutil.RequireNoError(t, err)
+	reference := rewritingLink{source: newChangingSource(t, largeLimits)}
+	for getPosition(reference.source.index).IsBefore(installed.Position) {
+		reference.rewriteRows()
+	}
+	if actual, expected := computeMachineDigest(target.Machine), computeMachineDigest(reference.source.Machine); actual != expected || reference.source.index < 2 {
+		t.Errorf("the digest at checkpoint %d is %x; expected %x, after the first checkpoint", reference.source.index, actual, expected)
+	}
 }

@@ -68,10 +68,15 @@ func (w *frameWriter) writeFrame(frame []byte) []byte {
 	return frame[:frameHeaderSize]
 }
 
-// writeChanges writes the files of queue until it has none, and then its batches in memory. queue may be nil.
+// writeChanges writes the files of queue until it has none, and then its batches in memory. queue may be nil. Once it has overflowed,
+// the stream ends at the last written batch. The receiver then continues from the log, which can be far shorter than the changed rows.
 func (w *frameWriter) writeChanges(queue *changeQueue) {
 	for queue != nil && w.err == nil {
 		path, batches, err := queue.takeOldest()
+		if errors.Is(err, errTransferTooSlow) {
+			queue.failQueue(err)
+			return
+		}
 		if w.err = err; path == "" {
 			w.writeBatches(batches)
 			return

@@ -69,8 +69,9 @@ func TestSpillIsLimitedToTheSizeOfTheStore(t *testing.T) {
 		snapshot := source.takeSnapshotWithChanges(t)
 		source.writeBurst()
 		source.writeBurst()
-		if err := writeSnapshot(snapshot, io.Discard); !errors.Is(err, expected) {
-			t.Errorf("writeSnapshot returned %v for a store of %d bytes, expected %v", err, sizeBytes, expected)
+		testutil.RequireNoError(t, writeSnapshot(snapshot, io.Discard))
+		if err := snapshot.changes.err; !errors.Is(err, expected) {
+			t.Errorf("the queue has the error %v for a store of %d bytes, expected %v", err, sizeBytes, expected)
 		}
 	}
 }
