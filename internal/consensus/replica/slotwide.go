@@ -99,7 +99,9 @@ func (t *keyTable) joinSlotQueue(slotKey order.KeyHash, number arrivalNumber) {
 		if state == nil {
 			state = t.createState(bucket, slotKey)
 		}
-		if count := countThrough(state.queue, p.position); count == 0 || state.queue[count-1].proposal != p.proposal {
+		// A suspended copy has the position of its original.
+		first := countThrough(state.queue, order.Position{Epoch: p.position.Epoch, Timestamp: p.position.Timestamp - 1})
+		if !slices.Contains(state.queue[first:countThrough(state.queue, p.position)], p) {
 			t.insertProposal(state, p)
 		}
 	}
