@@ -279,14 +279,24 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	p.publishServing()
 	p.publishCoordination()
 	queueDelay := p.admission.recordInputBacklog(fiber.GetQueueDelay())
+	p.updatePriority(queueDelay)
 	p.admission.recordStep(now.Monotonic, time.Since(p.start), p.replica.IsPaused(), queueDelay)
 	if lag, isKnown := p.replica.GetLag(); isKnown {
 		p.admission.recordLag(lag + queueDelay + p.admission.lastStepEnd - now.Monotonic)
 	}
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 	p.admission.pacer.recordStep(now.Monotonic, p.admission.lastStepEnd, p.replica.IsPaused() || p.executor.isBusy, queueDelay)
+	p.admission.pacer.hasOwnBacklog = p.admission.getStepDelay() > targetStepDelay || !p.isServing.Load()
 	p.admission.pacer.adjustRate(p.admission.isSaturated(), p.replica.ShareSlotRate)
 	return now
+}
+
+// updatePriority lets congested client connections, whose commands go to another site, run before a learner for which
+// nothing waits. Its backlog would otherwise take nearly all of a starved processor. See journal/design/stolen-time.md.
+func (p *Partition) updatePriority(queueDelay time.Duration) {
+	isDeprioritized := queueDelay > maxUncongestedDelay && p.admission.inFlightCost == 0 && p.isLearner
+	p.loop.SetDeprioritized(isDeprioritized)
+	p.executor.fiber.SetDeprioritized(isDeprioritized)
 }
 
 // stepReplica puts a due flush before execution, but not twice in a row, which could starve execution.

@@ -34,6 +34,10 @@ type slotPacer struct {
 	slotRate, startRate, finishRate float64
 	// utilization is the mean fraction of the time for which the replica works or is congested.
 	utilization float64
+	// ownUtilization is the same, except that a saturated window raises it only with hasOwnBacklog.
+	ownUtilization float64
+	// hasOwnBacklog is set while this replica is saturated itself, or does not serve.
+	hasOwnBacklog bool
 	// pacingEnd is extended by each saturated window and each delayed operation.
 	pacingEnd time.Duration
 
@@ -79,15 +83,20 @@ func (s *slotPacer) adjustRate(isSaturated bool, shareRate func(rate uint32, isB
 	congestion, hasDelayed := float64(s.congestedDuration)/float64(window), s.hasDelayed && s.nextStartTimes != nil
 	s.startRate += rateSmoothing * (float64(s.startedCost)/window.Seconds() - s.startRate)
 	s.finishRate += rateSmoothing * (float64(s.finishedCost)/window.Seconds() - s.finishRate)
-	if s.utilization += rateSmoothing * (min(float64(s.workDuration)/float64(window)+congestion, 1) - s.utilization); isSaturated {
+	windowUtilization := min(float64(s.workDuration)/float64(window)+congestion, 1)
+	s.ownUtilization += rateSmoothing * (windowUtilization - s.ownUtilization)
+	if s.utilization += rateSmoothing * (windowUtilization - s.utilization); isSaturated {
 		s.utilization = 1
+	}
+	if isSaturated && s.hasOwnBacklog {
+		s.ownUtilization = 1
 	}
 	s.windowStart, s.startedCost, s.finishedCost, s.workDuration, s.congestedDuration, s.hasDelayed = now, 0, 0, 0, 0, false
 	var reportedRate uint32
 	if hasDelayed && s.utilization >= minUtilization {
 		reportedRate = uint32(s.slotRate)
 	}
-	peerRate := shareRate(reportedRate, 2*s.utilization > 1)
+	peerRate := shareRate(reportedRate, 2*s.ownUtilization > 1)
 	if s.utilization < minUtilization && peerRate == 0 {
 		s.pacingEnd = now
 	} else if isSaturated || hasDelayed {

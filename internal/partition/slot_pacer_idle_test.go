@@ -21,3 +21,13 @@ func TestDelayedWritesDoNotExtendPacingOfAnIdleReplica(t *testing.T) {
 		t.Errorf("slots are paced at %.0f units a second after %d idle windows, expected no pacing", pacer.slotRate, idleWindowCount)
 	}
 }
+
+func TestSaturationOfAPeerDoesNotMakeAnIdleReplicaBusy(t *testing.T) {
+	var pacer slotPacer
+	isReportedBusy := true
+	pacer.recordStep(limiterWindow, limiterWindow, false, 0)
+	pacer.adjustRate(true, func(_ uint32, isBusy bool) float64 { isReportedBusy = isBusy; return 0 })
+	if isReportedBusy {
+		t.Error("a replica without work reports isBusy=true")
+	}
+}

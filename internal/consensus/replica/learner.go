@@ -134,7 +134,11 @@ func (r *Replica) hasBacklogAlone() bool {
 	if !r.IsPaused() || !r.cadence.isActive(r.now) || r.isCatchingUp() {
 		return false
 	}
-	return r.learner.isActive || !r.holdsForHalfOfVoters(func(h *header) bool { return h.isBusy })
+	return r.learner.isActive || !r.hasBusyVoters()
+}
+
+func (r *Replica) hasBusyVoters() bool {
+	return r.holdsForHalfOfVoters(func(h *header) bool { return h.isBusy })
 }
 
 // holdsForHalfOfVoters reports whether at least half of the other voters' headers satisfy predicate.

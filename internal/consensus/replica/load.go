@@ -20,16 +20,21 @@ const (
 
 // ShareStepDelay tells the peers for how long this replica's processor has not caught up, and returns the two
 // highest such delays among the connected voters. Every replica executes every write, so a driver must
-// admit no more than the others can execute.
+// admit no more than the others can execute. The result omits a peer that is leaving, and the slowest voter if it can
+// become a learner while most others have spare capacity.
 func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest time.Duration) {
 	r.peers[r.site].header.stepDelay = delay
 	latest := r.epochs.getLatest()
 	if latest == nil {
 		return 0, 0
 	}
-	for site := range (r.links.connected & latest.configuration.Scheme.Live).All() {
+	otherVoters := r.getOtherVoters()
+	for site := range (r.links.connected & latest.configuration.Scheme.Live & otherVoters.With(r.site)).All() {
 		reported := r.peers[site].header.stepDelay
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
+	}
+	if r.isVoter(latest) && otherVoters.Count() > r.getMajority() && !r.hasBusyVoters() {
+		return secondHighest, secondHighest
 	}
 	return highest, secondHighest
 }

@@ -30,6 +30,7 @@ type Fiber struct {
 	shouldRestart           bool
 	finished                chan struct{}
 	isNextRunUrgent         atomic.Bool
+	isDeprioritized         atomic.Bool
 }
 
 // New returns a fiber that is not started.
@@ -65,6 +66,9 @@ func (f *Fiber) ResumeUrgently() {
 	f.isNextRunUrgent.Store(true)
 	f.Resume()
 }
+
+// SetDeprioritized makes an urgent or prioritized fiber queue as an ordinary one, from its next resumption.
+func (f *Fiber) SetDeprioritized(isDeprioritized bool) { f.isDeprioritized.Store(isDeprioritized) }
 
 // SetBacklogged states whether the work of an ordinary fiber is already late. When such fibers yield, they take turns in half of the
 // run time, so that the other ordinary fibers do not wait for a round of theirs.

@@ -122,7 +122,7 @@ func (q *runQueue) recordRun(f *Fiber, duration time.Duration) {
 	}
 }
 
-func (f *Fiber) isOrdinary() bool { return !f.isUrgent && !f.isPrioritized }
+func (f *Fiber) isOrdinary() bool { return !f.isUrgent && !f.isPrioritized || f.isDeprioritized.Load() }
 
 // timerHeap orders suspended fibers by deadline. It implements heap.Interface.
 type timerHeap []*Fiber

@@ -79,3 +79,19 @@ func TestUrgentlyResumedFiberWaitsOnlyForOverduePrioritizedOnes(t *testing.T) {
 		t.Errorf("the urgently resumed fiber waits for over %v of ordinary fibers", maxPrioritizedDelay)
 	}
 }
+
+func TestDeprioritizedFiberOvertakesNoOrdinaryOne(t *testing.T) {
+	for _, deprioritized := range []*Fiber{NewUrgent(), NewPrioritized()} {
+		var queue runQueue
+		queue.pushFiber(New(), 0, false)
+		queue.pushFiber(New(), 0, false)
+		deprioritized.SetDeprioritized(true)
+		queue.pushFiber(deprioritized, 0, false)
+		for index := range 3 {
+			f := queue.popFiber()
+			if queue.recordRun(f, maxPrioritizedDelay); (f == deprioritized) != (index == 2) {
+				t.Errorf("run %d is out of order with isUrgent=%t; expected the deprioritized fiber last", index, deprioritized.isUrgent)
+			}
+		}
+	}
+}

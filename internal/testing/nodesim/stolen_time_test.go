@@ -45,7 +45,9 @@ func TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite(t *testing.T) 
 			group.Wait()
 			return nil
 		}})
-		knownissue.ExpectFailure(t, func() error { return errors.Join(result.checkNoErrors(starvedSite), result.checkServiceFrom(warmup)) })
+		result.requireNoErrors(starvedSite)
+		result.requireServiceFrom(warmup)
+		result.requireLatency("all_writes", 2.4, 8)
 	})
 }
 

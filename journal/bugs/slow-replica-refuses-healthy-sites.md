@@ -1,0 +1,14 @@
+# One slow replica gets every site's commands refused
+
+Row O5, `slow_replica_refuses_healthy_sites`, found by a model that tested under load.
+
+[Stolen time](../design/stolen-time.md) has the three causes and the measurements of each change. Those changes, from f6eeb225, are restored: the slowest voter lowers no other site's limit if it can become
+a learner, a replica reports only its own utilization, and a learner runs after its node's congested connections. The starved site's commands then load its neighbour.
+
+`TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite` had 18,799 `-OVERLOADED` at the six other sites before.
+
+## Open
+
+The script's default of three sites still fails, as does any cluster whose other voters are a bare majority. The slow replica must then stay a voter, and the others admit no more than it executes.
+Ignoring its delay would let its backlog grow without bound. Letting it leave would make the next failure an outage until it has caught up. Neither was tried.
+Expected to fail: `TestStarvedReplicaOfThreeRefusesNoCommandElsewhere`.
