@@ -121,7 +121,7 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 	driver.startOperations(nil)
 	for ; driver.now.Monotonic < 2*timeout; driver.now.Monotonic += stepGap {
 		if driver.replica.Step(driver.now) != nil {
-			driver.replica.NotifySynced(replica.LogOffset(driver.now.Monotonic))
+			driver.replica.NotifySynced(driver.now, replica.LogOffset(driver.now.Monotonic))
 		}
 	}
 	if answeredCount != quantum+2 {

@@ -249,7 +249,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	}
 	if p.isSynced.Swap(false) {
 		p.isSyncing = false
-		p.replica.NotifySynced(replica.LogOffset(p.syncingOffset))
+		p.replica.NotifySynced(now, replica.LogOffset(p.syncingOffset))
 		if p.releaseBelow != 0 {
 			p.options.Log.Release(uint16(p.options.ID), p.releaseBelow)
 		}

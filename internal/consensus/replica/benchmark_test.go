@@ -53,7 +53,7 @@ func (c *benchmarkCluster) runRound(b testing.TB) {
 				}
 			})
 		}
-		r.NotifySynced(LogOffset(c.round))
+		r.NotifySynced(c.now, LogOffset(c.round))
 	}
 }
 

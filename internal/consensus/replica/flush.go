@@ -107,8 +107,8 @@ func (r *Replica) addFacts() {
 
 // NotifySynced reports that the last Output's record is durable at offset and its messages are sent.
 // For an Output without a record, offset is that of the previous one.
-func (r *Replica) NotifySynced(offset LogOffset) {
-	if r.flush.finishSync(offset); r.getFlushDuration() >= r.limits.SilenceTimeout+r.limits.IdleInterval {
+func (r *Replica) NotifySynced(now Clock, offset LogOffset) {
+	if r.flush.finishSync(offset); now.Monotonic-r.flush.startedAt.Monotonic >= r.limits.SilenceTimeout+r.limits.IdleInterval {
 		r.flush.slowSyncCount++
 	} else if len(r.flush.output.Record) > 0 {
 		r.flush.slowSyncCount = 0

@@ -157,7 +157,7 @@ func (n *testNode) sendTo(receivers ...*testNode) {
 		message := slices.Clone(output.Messages[site])
 		n.outboxes[site], n.network.messages = append(n.outboxes[site], message), append(n.network.messages, message)
 	}
-	n.NotifySynced(offset)
+	n.NotifySynced(n.getClock(), offset)
 	n.Step(n.getClock())
 	for _, receiver := range receivers {
 		for _, encoded := range n.outboxes[receiver.site] {

@@ -13,7 +13,7 @@ func TestViolatedInvariantStopsReplica(t *testing.T) {
 		"violate durable <= checkpointed": func(n *testNode) { n.NotifyDurable(order.Position{Epoch: 2}) },
 		"stable <= frontier":              func(n *testNode) { n.positions.raiseStable(order.Position{Epoch: 2}) },
 		"is below the stable position":    func(n *testNode) { n.positions.resetToCheckpoint(genesis) },
-		"while no flush is in flight":     func(n *testNode) { n.NotifySynced(1) },
+		"while no flush is in flight":     func(n *testNode) { n.NotifySynced(n.getClock(), 1) },
 		"while no batch is running":       func(n *testNode) { n.NotifyExecuted(false) },
 		"be among the heard sites":        func(n *testNode) { n.links.setSites(0b001, 0b011, 0) },
 		"3 is appended after epoch 1":     func(n *testNode) { n.epochs.appendEpoch(&epoch{number: 3}) },

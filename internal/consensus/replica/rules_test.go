@@ -76,7 +76,7 @@ func TestRule3OwnEntryCountsOnlyAfterSync(t *testing.T) {
 	c.sendTo(b)
 	b.startFlush()
 	b.requireValue("")
-	b.NotifySynced(b.flush.syncedOffset + 1)
+	b.NotifySynced(b.getClock(), b.flush.syncedOffset+1)
 	b.Step(b.getClock())
 	b.requireValue("x")
 }
@@ -96,7 +96,7 @@ func TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync(t *testing.T) {
 	a.sendTo(b)
 	b.startFlush()
 	requireCondition(t, b.epochs.getEpoch(1).seal == nil, "one synced acceptance chooses no seal")
-	b.NotifySynced(b.flush.syncedOffset + 1)
+	b.NotifySynced(b.getClock(), b.flush.syncedOffset+1)
 	requireCondition(t, b.epochs.getEpoch(1).seal != nil, "two synced acceptances choose the seal")
 }
 

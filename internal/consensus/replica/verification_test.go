@@ -105,7 +105,7 @@ func TestRule6RetiredIncarnationDoesNotCountItsSyncingPromise(t *testing.T) {
 	b.sendTo()
 	b.startFlush()
 	b.startIncarnation()
-	b.NotifySynced(LogOffset(len(b.records) + 1))
+	b.NotifySynced(b.getClock(), LogOffset(len(b.records)+1))
 	requireCondition(t, b.epochs.getEpoch(1).instances[topicSeal].proposer.Promisers.Sites == 0, "the promise of the rolled-back disk is not counted")
 }
 

@@ -345,7 +345,7 @@ func (n *Node) finishFlush() {
 				n.cluster.sendMessage(n.site, to, message)
 			}
 		}
-		n.replica.NotifySynced(offset)
+		n.replica.NotifySynced(n.getClock(), offset)
 	})
 }
 
