@@ -87,8 +87,8 @@ type Partition struct {
 	heapShare     int
 
 	// Published by the loop.
-	isServing, hasSuspended atomic.Bool
-	status                  atomic.Pointer[replica.Status]
+	isServing, hasSuspended, usesTransactions atomic.Bool
+	status                                    atomic.Pointer[replica.Status]
 	// The writes answered since the planner's last sample, and the sum of their latencies.
 	answeredWrites, totalWriteLatency atomic.Int64
 	// isSynced is set by the log's writer once the flush in flight is durable and sent.
@@ -147,6 +147,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		Site:               options.Site,
 		Partition:          options.ID,
 		SendExchange:       options.SendExchange,
+		IsRetired:          options.IsRetired,
 		SiteCount:          len(options.Cluster.Sites),
 		Machine:            stateMachine,
 		Limits:             limits,
@@ -214,6 +215,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.followPartnerClocks()
 			p.publishStatus()
 			p.hasSuspended.Store(p.GetStatus().SuspendedCount > 0)
+			p.usesTransactions.Store(p.replica.UsesTransactions())
 			p.publishMetrics()
 			p.updateRetention()
 			p.rewriteLogIfNeeded()

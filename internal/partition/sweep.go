@@ -17,8 +17,9 @@ const (
 	sweepInterval = 100 * time.Millisecond
 	// sweepRowLimit bounds the keys, and the tokens, of one scan. The rest wait for the next.
 	sweepRowLimit = 12288
-	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
-	maxPendingSweeps = 2048
+	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits. It exceeds sweepRowLimit,
+	// since each row can be in a slot, and so a proposal, of its own.
+	maxPendingSweeps = 16384
 	// maxSweepCost bounds their cost, so that a replica executes them well within the timeout of the requests behind them.
 	maxSweepCost = 32768
 	// minSweepRowLimit is the lowest result of adjustRowLimit.
@@ -79,6 +80,9 @@ func (p *Partition) runSweeper(ctx context.Context) {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		} else if status.IsCoordinator {
 			operations = append(operations, p.options.Machine.CollectElapsed(p.options.Monitor.ReadUptime, rowLimit)...)
+		}
+		if p.usesTransactions.Load() { // A sweep that commits behind a waiting piece blocks all of its own keys.
+			operations = command.SplitSweepsBySlot(operations)
 		}
 		if len(operations) == 0 {
 			continue

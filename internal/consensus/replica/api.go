@@ -126,6 +126,8 @@ type Options struct {
 	// SendExchange passes a message to ReceiveExchange of another replica of this site or this partition, and returns false if
 	// that is disconnected. It neither blocks nor retains message.
 	SendExchange func(partition slotmap.PartitionID, site knowledge.Site, message []byte) bool
+	// IsRetired reports whether a partition has left the cluster. It may be nil.
+	IsRetired func(slotmap.PartitionID) bool
 	// MaxClockError is the operator's bound for this node's wall clock, or zero, which keeps local reads off in the partition.
 	MaxClockError time.Duration
 	// DiskProof is that of the last Output whose messages may have been sent, or zero if that is not known.

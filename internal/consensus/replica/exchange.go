@@ -14,7 +14,7 @@ import (
 // peers, which ask theirs. A query that cannot be answered yet is dropped, and its sender repeats it (rules X7 and X9).
 
 const (
-	// maxQueryInterval applies until a piece is suspended, and suspendedQueryInterval afterwards.
+	// maxQueryInterval applies until a suspended piece is stalled, and suspendedQueryInterval afterwards.
 	maxQueryInterval, suspendedQueryInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	// maxQueriedPieces bounds the pieces that one tick asks about.
 	maxQueriedPieces = 2048
@@ -27,6 +27,7 @@ const (
 // exchangeState has the links for exchange messages. None of it affects safety.
 type exchangeState struct {
 	send        func(slotmap.PartitionID, knowledge.Site, []byte) bool
+	isRetired   func(slotmap.PartitionID) bool // may be nil
 	links       map[exchangeAddress]*exchangeLink
 	unsentLinks []*exchangeLink
 	partners    map[slotmap.PartitionID]*partner
@@ -37,6 +38,8 @@ type exchangeState struct {
 // partner is what this replica knows of another partition.
 type partner struct {
 	answeredAt time.Duration // by its replica at this site
+	// inputAt is the arrival of that replica's last input, or zero.
+	inputAt    time.Duration
 	relayUntil [knowledge.MaxSites]time.Duration
 	floor      order.Position
 }
@@ -46,6 +49,29 @@ func (x *exchangeState) getPartner(partition slotmap.PartitionID) *partner {
 		putEntry(&x.partners, partition, &partner{})
 	}
 	return x.partners[partition]
+}
+
+func (p *partner) hasInputSince(since time.Duration) bool { return p.inputAt != 0 && p.inputAt >= since }
+
+// arePartnersExecuting reports whether each other one of partitions has sent an input at or after since. A wait for them is then due
+// to a queue, not to a failure.
+func (r *Replica) arePartnersExecuting(partitions []slotmap.PartitionID, since time.Duration) bool {
+	return !slices.ContainsFunc(partitions, func(partition slotmap.PartitionID) bool {
+		return partition != r.transactions.partition && !r.transactions.exchange.getPartner(partition).hasInputSince(since)
+	})
+}
+
+// isQueuedBehindPieces reports whether q has waited for its partners or its predecessors while pieces executed.
+func (r *Replica) isQueuedBehindPieces(q *request) bool {
+	if q.Transaction != nil {
+		return r.arePartnersExecuting(q.Transaction.Partitions, q.arrivalTime)
+	}
+	for _, p := range r.transactions.exchange.partners {
+		if p.hasInputSince(q.arrivalTime) {
+			return len(q.predecessors) > 0
+		}
+	}
+	return false
 }
 
 // publishAnswer sends the input of c, or that it is void, to its partners.
@@ -77,7 +103,7 @@ func (r *Replica) queryMissingInputs() {
 		}
 		r.positions.needsSnapshot = r.positions.needsSnapshot || c.isCollected
 		interval := min((now-c.coveredAt)/4, maxQueryInterval)
-		if c.proposal.isSuspended {
+		if c.proposal.isSuspended && r.isSuspensionStalled() {
 			interval = suspendedQueryInterval
 		}
 		if now-c.queriedAt > interval && queriedCount < maxQueriedPieces {
@@ -117,7 +143,9 @@ func (r *Replica) queryInputs(c *piece, peers []knowledge.Site) {
 func (r *Replica) receiveAnswer(received *answer, isFromPartner bool) {
 	producer := r.transactions.exchange.getPartner(received.producer)
 	if isFromPartner {
-		producer.answeredAt = r.now.Monotonic
+		if producer.answeredAt = r.now.Monotonic; received.kind == answerInput {
+			producer.inputAt = r.now.Monotonic
+		}
 		for site := range r.getOtherSites().All() {
 			if site == received.site || received.site == r.site && r.now.Monotonic < producer.relayUntil[site] && len(received.input) <= maxUnsplitBytes {
 				r.sendToPeer(site, &exchangeItem{kind: itemAnswer, answer: *received})
@@ -176,10 +204,12 @@ func (r *Replica) answerFromPiece(asked *query, c *piece) (isAnswered bool) {
 	return true
 }
 
-// passQueryOn asks this site's producer for a peer. If no producer has answered for long, a snapshot of this replica replaces the input.
+// passQueryOn asks this site's producer for a peer. If the producers are retired or have not answered for long, a snapshot of this replica replaces the input.
 func (r *Replica) passQueryOn(asked *query, hasPiece bool) {
 	r.sendToPartner(asked.producer.partition, &exchangeItem{kind: itemQuery, query: *asked})
-	if !hasPiece && asked.waitDuration > snapshotDelay && !r.positions.durable.IsBefore(order.Position{Epoch: asked.consumer.epoch, Timestamp: asked.timestamp}) {
+	isRetired := r.transactions.exchange.isRetired
+	isUnavailable := asked.waitDuration > snapshotDelay || isRetired != nil && isRetired(asked.producer.partition)
+	if !hasPiece && isUnavailable && !r.positions.durable.IsBefore(order.Position{Epoch: asked.consumer.epoch, Timestamp: asked.timestamp}) {
 		r.sendAnswer(asked, answer{kind: answerCollected})
 	}
 }

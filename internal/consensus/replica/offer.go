@@ -13,10 +13,10 @@ import (
 // the same attempt from a round's offers (rules X1 to X3).
 
 const (
-	// offerMargin covers the hop of the last offer. It doubles in each of the first maxLeadDoublings further rounds.
+	// offerMargin is added to the measured delay of the last offer. It doubles in each of the first maxLeadDoublings further rounds.
 	offerMargin = time.Millisecond
-	// offerTimeout is how long a piece waits for its partners' offers before it is returned.
-	offerTimeout = time.Second
+	// maxOfferDelay clips a sample of that delay, and offerDelayHalfLife is the age at which a sample counts half.
+	maxOfferDelay, offerDelayHalfLife = 20 * time.Millisecond, 500 * time.Millisecond
 	// timestampStep separates the timestamps of one stream.
 	timestampStep = streamIDMask + 1
 )
@@ -67,6 +67,19 @@ type negotiationTable struct {
 	unoffered, offered []*negotiation
 	scheduled          []scheduledPiece // by dueTime
 	lastOfferTime      order.Timestamp
+	// peakOfferDelay decays from peakOfferDelayAt.
+	peakOfferDelay, peakOfferDelayAt time.Duration
+}
+
+// estimateOfferDelay returns a decaying maximum of the time from the last offer of a round until this replica has all.
+func (t *negotiationTable) estimateOfferDelay(now time.Duration) time.Duration {
+	return t.peakOfferDelay * offerDelayHalfLife / (offerDelayHalfLife + now - t.peakOfferDelayAt)
+}
+
+func (t *negotiationTable) recordOfferDelay(now, delay time.Duration) {
+	if delay = min(delay, maxOfferDelay); delay > t.estimateOfferDelay(now) {
+		t.peakOfferDelay, t.peakOfferDelayAt = delay, now
+	}
 }
 
 func (t *negotiationTable) findOrAddNegotiation(id uint64, cacheBytes int) *negotiation {
@@ -177,7 +190,8 @@ func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 	made := offer{
 		partition: r.transactions.partition, round: n.round, nonce: nonce, voidAttempt: n.agreement.attempt, epoch: e.number,
 		time: t.lastOfferTime, minimum: max(minimum, s.horizon, r.transactions.suspension.highestTimestamp), retryLead: lead,
-		delay: s.role.Offset + r.estimateForwardDelay(s) + (offerMargin+r.cadence.batchingInterval/2)<<min(n.round, maxLeadDoublings),
+		delay: s.role.Offset + r.estimateForwardDelay(s) + t.estimateOfferDelay(r.now.Monotonic) +
+			(offerMargin+r.cadence.batchingInterval/2)<<min(n.round, maxLeadDoublings),
 	}
 	n.state, n.offeredAt, t.offered = stateOffered, r.now.Monotonic, append(t.offered, n)
 	n.recordOffer(made)
@@ -222,12 +236,12 @@ func (r *Replica) sendOffer(n *negotiation) {
 
 // repeatOffers repairs lost offers, and returns the pieces whose partners do not answer.
 func (r *Replica) repeatOffers() {
-	t := &r.transactions.negotiations
+	t, timeout := &r.transactions.negotiations, r.getFailoverTimeout()
 	t.offered = slices.DeleteFunc(t.offered, func(n *negotiation) bool {
 		switch age := r.now.Monotonic - n.offeredAt; {
 		case !n.isIn(stateOffered):
 			return true
-		case age > offerTimeout || age > r.limits.SilenceTimeout/2 && slices.ContainsFunc(n.Partitions, r.isPartnerDisconnected):
+		case age > timeout && !r.arePartnersExecuting(n.Partitions, r.now.Monotonic-timeout) || age > r.limits.SilenceTimeout/2 && slices.ContainsFunc(n.Partitions, r.isPartnerDisconnected):
 			n.refuseRequest(OutcomeReturned)
 		case age > r.limits.IdleInterval:
 			r.sendOffer(n)

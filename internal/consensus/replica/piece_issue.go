@@ -18,8 +18,9 @@ const issueTolerance = 100 * time.Microsecond
 // agreement is the attempt that the offers of one round determine.
 type agreement struct {
 	envelope
-	lane      lane
-	retryLead time.Duration
+	lane          lane
+	retryLead     time.Duration
+	lastOfferTime order.Timestamp
 }
 
 type scheduledPiece struct {
@@ -49,6 +50,7 @@ func (n *negotiation) deriveAgreement() (derived agreement, isComplete bool) {
 	if derived.retryLead > 0 {
 		derived.lane = retryLane
 	}
+	derived.lastOfferTime = highest.time
 	derived.timestamp = (max(highest.time.Add(highest.delay+derived.retryLead), highest.minimum) | streamIDMask) + 1
 	return derived, true
 }
@@ -63,6 +65,7 @@ func (r *Replica) scheduleIfAgreed(n *negotiation) {
 		return
 	}
 	t, s := &r.transactions.negotiations, e.getStream(r.site, derived.lane)
+	t.recordOfferDelay(r.now.Monotonic, r.now.Timestamp.Sub(derived.lastOfferTime))
 	derived.timestamp += order.Timestamp(s.id)
 	n.state, n.agreement = stateScheduled, derived
 	dueTime := derived.timestamp.Add(-s.role.Offset - r.estimateForwardDelay(s) - derived.retryLead)
@@ -128,7 +131,7 @@ func (r *Replica) assignPiece(n *negotiation, e *epoch) bool {
 	}
 	isLate := agreed.participants[agreed.findParticipant(r.transactions.partition)].epoch != e.number || agreed.timestamp <= s.horizon
 	lead := max(agreed.retryLead+r.estimateForwardDelay(s), agreed.timestamp.Sub(r.now.Timestamp)-s.role.Offset) // schedulePiece may advance it.
-	if isLate || r.checkRequest(q) != ClaimValid || r.IsBlocked(q.Keys, q.Payload) || q.IsAbandoned != nil && q.IsAbandoned() ||
+	if isLate || r.checkRequest(q) != ClaimValid || r.isRefusedForPartner(&q.Request) || q.IsAbandoned != nil && q.IsAbandoned() ||
 		!r.assignAttempt(q, s, lead) {
 		return false
 	}

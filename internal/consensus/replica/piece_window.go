@@ -41,6 +41,17 @@ func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
 	})
 }
 
+// exceedsKeyBacklog reports whether a piece on keys must be refused because pieces on many keys wait for each other, which fills no
+// window. The limit is from one round to two. It derives from the random ID, so that all participants refuse the same transactions.
+func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, transaction *Transaction) bool {
+	bound, limit := r.transactions.decided, max(r.roundTimeout, minRoundTimeout)
+	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit - time.Duration(transaction.ID%uint64(limit)))
+	return r.arePartnersExecuting(transaction.Partitions, r.now.Monotonic-minRoundTimeout) && slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+		queue := r.scheduler.keys.getQueue(key)
+		return len(queue) > 0 && queue[0].position.Epoch <= bound.Epoch && queue[0].position.Timestamp < bound.Timestamp
+	})
+}
+
 // enterPieceWindows counts a piece until its answer.
 func (r *Replica) enterPieceWindows(piece *Request) {
 	t, keys, done := &r.transactions, slices.Clone(piece.Keys), piece.Done

@@ -112,7 +112,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		roundTimeout:       minRoundTimeout,
 		progress:           progressMonitor{currentAt: neverCurrent},
 	}
-	r.transactions.partition, r.transactions.exchange.send = options.Partition, options.SendExchange
+	r.transactions.partition, r.transactions.exchange.send, r.transactions.exchange.isRetired = options.Partition, options.SendExchange, options.IsRetired
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
 	r.scheduler.keys.slots.listSlots, r.requests.slots.listSlots = options.Machine.ListSlots, options.Machine.ListSlots

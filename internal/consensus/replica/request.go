@@ -63,11 +63,11 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case r.GetSlotTable().Supersedes(submitted.Claims):
 		submitted.Done(Result{Outcome: OutcomeMoved})
 		return
-	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum(), r.IsBlocked(submitted.Keys, submitted.Payload):
+	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum(), r.isRefusedForPartner(&submitted):
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
 	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes,
-		submitted.Transaction != nil && r.exceedsPieceWindow(submitted.Keys):
+		submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction)):
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
 	case submitted.Transaction != nil:
@@ -152,7 +152,7 @@ func (r *Replica) assignRequests() {
 		if hasLeft || r.isSealedBacklog(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
-		if r.IsBlocked(q.Keys, q.Payload) {
+		if r.isRefusedForPartner(&q.Request) {
 			q.deliverResult(OutcomeNoQuorum, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
@@ -333,7 +333,7 @@ func (r *Replica) finishRequest(q *request) {
 func (r *Replica) expireRequests() {
 	for q := r.requests.popExpired(r.now.Monotonic); q != nil; q = r.requests.popExpired(r.now.Monotonic) {
 		outcome := q.getTimeoutOutcome()
-		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused()) && r.links.hasQuorum() {
+		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q)) && r.links.hasQuorum() {
 			outcome = OutcomeOverloaded
 		}
 		q.deliverResult(outcome, nil)

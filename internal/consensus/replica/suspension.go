@@ -37,6 +37,8 @@ type suspensionTable struct {
 	proposals map[proposalID]*suspendedProposal
 	queue     []*suspendedProposal // by position, from the first unresolved one
 	byteCount int
+	// waitStart is the time since which the first of queue has been the first, or has held the stable position.
+	waitStart time.Duration
 	// keyCounts counts the proposals by their keys, and slotCounts by the slot keys of their slots.
 	keyCounts, slotCounts map[order.KeyHash]int
 	slotWideCount         int
@@ -92,6 +94,17 @@ func (r *Replica) IsBlocked(keys []order.KeyHash, payload []byte) bool {
 	return len(r.transactions.suspension.queue) > 0 && r.conflictsWithSuspended(keys, payload)
 }
 
+// isSuspensionStalled reports whether the first suspended proposal has waited for longer than a partner with a majority can take.
+func (r *Replica) isSuspensionStalled() bool {
+	t := &r.transactions.suspension
+	return len(t.queue) > 0 && r.now.Monotonic-t.waitStart > r.getFailoverTimeout()
+}
+
+// isRefusedForPartner reports whether a request would wait for a partner that has no majority (rule X14).
+func (r *Replica) isRefusedForPartner(q *Request) bool {
+	return r.isSuspensionStalled() && r.conflictsWithSuspended(q.Keys, q.Payload)
+}
+
 func (r *Replica) conflictsWithSuspended(keys []order.KeyHash, payload []byte) bool {
 	t := &r.transactions.suspension
 	if len(keys) == 0 || slices.ContainsFunc(keys, func(key order.KeyHash) bool { return t.keyCounts[key]+t.slotCounts[key] > 0 }) {
@@ -100,8 +113,7 @@ func (r *Replica) conflictsWithSuspended(keys []order.KeyHash, payload []byte) b
 	if t.slotWideCount == 0 || slices.Contains(keys, collectionKey) {
 		return false
 	}
-	slots := r.executor.machine.ListSlots(payload)
-	return len(slots) == 0 || slices.ContainsFunc(slots, func(slot uint16) bool { return t.keyCounts[order.GetSlotKey(slot)] > 0 })
+	return slices.ContainsFunc(r.executor.machine.ListSlots(payload), func(slot uint16) bool { return t.keyCounts[order.GetSlotKey(slot)] > 0 })
 }
 
 // MayProposeGlobal reports whether a global proposal could pass the pieces that may yet be suspended (rule X15). No batch may be running.
@@ -198,7 +210,9 @@ func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 			predecessor.successors = append(predecessor.successors, p)
 		}
 	}
-	putEntry(&t.proposals, p.id, p)
+	if putEntry(&t.proposals, p.id, p); len(t.queue) == 0 {
+		t.waitStart = r.now.Monotonic - suspensionDelay
+	}
 	t.queue, t.highestTimestamp = append(t.queue, p), max(t.highestTimestamp, p.timestamp)
 	t.addCounts(p, 1)
 	r.epochs.freeProposals.isReleaseDisabled = true
@@ -239,7 +253,7 @@ func (r *Replica) endSuspension(p *proposal) {
 	}
 	t.resolvedAt = r.positions.stable.GetNext()
 	for len(t.queue) > 0 && t.proposals[t.queue[0].id] == nil {
-		t.queue[0], t.queue = nil, t.queue[1:]
+		t.queue[0], t.queue, t.waitStart = nil, t.queue[1:], r.now.Monotonic
 	}
 	if len(t.queue) == 0 {
 		*t, r.epochs.freeProposals.isReleaseDisabled = suspensionTable{firstResolved: t.firstResolved, resolvedAt: t.resolvedAt}, false

@@ -15,8 +15,8 @@ import (
 // minRoundTimeout covers the scheduling and sync delays that a short round trip does not predict.
 const minRoundTimeout = 200 * time.Millisecond
 
-// requestRounds covers a first attempt, the detection of a failure, a seal and a retry, which take five, and a retransmission in each.
-const requestRounds = 9
+// failoverRounds covers a first attempt, the detection of a failure, a seal and a retry. requestRounds adds a retransmission in each.
+const failoverRounds, requestRounds = 5, 9
 
 // addTransit adds a message that the peer flushed at sent, and whose data had waited sendDelay for the link.
 func (p *peer) addTransit(now Clock, sent order.Timestamp, sendDelay time.Duration) {
@@ -63,6 +63,11 @@ func (l Limits) GetMaxRequestTimeout() time.Duration { return l.RequestTimeout *
 
 func (r *Replica) getRequestTimeout() time.Duration {
 	return min(max(requestRounds*r.roundTimeout, r.limits.RequestTimeout), r.limits.GetMaxRequestTimeout())
+}
+
+// getFailoverTimeout returns how long a partner with a majority can be without progress. Its sites, and so its rounds, are this partition's.
+func (r *Replica) getFailoverTimeout() time.Duration {
+	return min(failoverRounds*max(r.roundTimeout, minRoundTimeout), r.getRequestTimeout())
 }
 
 func (r *Replica) getStallTimeout() time.Duration {

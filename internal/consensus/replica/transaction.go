@@ -56,6 +56,9 @@ type transactionState struct {
 	hasLateInput bool
 }
 
+// UsesTransactions reports whether this run of the replica has taken part in a transaction across partitions.
+func (r *Replica) UsesTransactions() bool { return r.transactions.isUsed }
+
 // advanceTransactions ends each step.
 func (r *Replica) advanceTransactions() {
 	t := &r.transactions

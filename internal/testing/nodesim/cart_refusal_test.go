@@ -74,6 +74,7 @@ func TestPipelineOfAlternatingHoldsAndCartsGetsNoError(t *testing.T) {
 			replies.addReply(call.Err())
 		}
 		t.Logf("the pipeline took %v", time.Since(start))
+		testutil.RequireNoError(t, replies.checkCodes(callCount, "OK", "OVERLOADED"))
 		knownissue.ExpectFailure(t, func() error { return replies.checkCodes(callCount, "OK") })
 	})
 }
@@ -130,6 +131,6 @@ func TestShortPausesOfTwoSitesRefuseNoPipelinedScriptElsewhere(t *testing.T) {
 			time.Sleep(80 * time.Millisecond)
 		}
 		senders.Wait()
-		knownissue.ExpectFailure(t, func() error { return replies.checkCodes(scriptCount*len(healthySites), "OK") })
+		knownissue.ExpectIntermittentFailure(t, func() error { return replies.checkCodes(scriptCount*len(healthySites), "OK") })
 	})
 }

@@ -91,9 +91,7 @@ func TestSweepBehindAWaitingCartBlocksNoOtherSlot(t *testing.T) {
 		}
 		holds.Wait()
 		p.blockKey("{b}", "FCALL", "onetrip_exec", 2, "{b}", "{a}", 2, "DECR", 1, 2, "DECR", 2)
-		knownissue.ExpectFailure(t, func() error {
-			return p.checkReplies(counters, "0", func(key any) []any { return []any{"INCRBY", key, 0} })
-		})
+		testutil.RequireNoError(t, p.checkReplies(counters, "0", func(key any) []any { return []any{"INCRBY", key, 0} }))
 	})
 }
 
@@ -114,9 +112,7 @@ func TestWaitingScriptBlocksNoResolveInOtherSlots(t *testing.T) {
 		time.Sleep(settlingDuration)
 		p.blockKey("{b}sold", "EVAL", "redis.call('INCR', ARGV[1]) return redis.call('INCR', ARGV[2])", 2, "{b}", "{a}", "{b}sold", "{a}sold")
 		testutil.RequireNoError(t, p.checkReplies(keys, "OK", func(key any) []any { return []any{"ONCE", "order", "SET", key, 1} }))
-		knownissue.ExpectFailure(t, func() error {
-			return p.checkReplies(keys, "[", func(key any) []any { return []any{"RESOLVE", key, "order", 60} })
-		})
+		testutil.RequireNoError(t, p.checkReplies(keys, "[", func(key any) []any { return []any{"RESOLVE", key, "order", 60} }))
 	})
 }
 
@@ -146,14 +142,11 @@ func TestSiteThatMissedAShrinkRefusesNoKeyOnceItIsReady(t *testing.T) {
 		testutil.RequireNoError(t, p.Reconfigure(t.Context(), p.Sites[0][1], p.Sites[1][1], p.Sites[2][1]))
 		returning.Start()
 		testutil.RequireNoError(t, WaitUntilReady(t.Context(), returning))
-		knownissue.ExpectFailure(t, func() error {
-			for range 30 {
-				if err := p.checkReplies([]any{"b"}, "sold", func(key any) []any { return []any{"GET", key} }); err != nil {
-					return err
-				}
-				time.Sleep(200 * time.Millisecond)
+		for range 30 {
+			if err := p.checkReplies([]any{"b"}, "sold", func(key any) []any { return []any{"GET", key} }); err != nil {
+				t.Fatal(err)
 			}
-			return nil
-		})
+			time.Sleep(200 * time.Millisecond)
+		}
 	})
 }

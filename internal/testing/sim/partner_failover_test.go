@@ -44,9 +44,13 @@ func TestFailoverOfPartnerOnLongLinksRefusesNoCommandElsewhere(t *testing.T) {
 	for _, operation := range operations {
 		outcomeCounts[operation.Result.Outcome]++
 	}
+	if own.GetCounts()["Suspensions"] == 0 || outcomeCounts[replica.OutcomeExecuted]+outcomeCounts[replica.OutcomeOverloaded] != len(operations) {
+		t.Errorf("the outcomes are %v after %d suspensions; expected some suspensions, and neither OutcomeNoQuorum nor OutcomeUnknown", outcomeCounts, own.GetCounts()["Suspensions"])
+	}
+	// The window of the key's pieces takes the failover for a backlog.
 	knownissue.ExpectFailure(t, func() error {
 		if outcomeCounts[replica.OutcomeExecuted] != len(operations) {
-			return fmt.Errorf("the outcomes are %v after %d suspensions; expected only OutcomeExecuted", outcomeCounts, own.GetCounts()["Suspensions"])
+			return fmt.Errorf("the outcomes are %v; expected only OutcomeExecuted", outcomeCounts)
 		}
 		return nil
 	})

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -47,13 +45,10 @@ func TestChainOfTransactionsBeyondCapacityIsOnlyRefused(t *testing.T) {
 	t.Parallel()
 	const keyCount = 8
 	counts, outcomeCounts := runTransactionLoad(t, loadInterval, Link{Delay: 2 * loadInterval}, func(index int) (Key, Key) { return Key(index / 2 % keyCount), Key((index + 1) / 2 % keyCount) })
-	knownissue.ExpectFailure(t, func() error {
-		executedCount := outcomeCounts[replica.OutcomeExecuted]
-		if counts["Suspensions"] > 0 || executedCount+outcomeCounts[replica.OutcomeOverloaded] != loadTransactionCount || executedCount < loadTransactionCount/2 {
-			return fmt.Errorf("the outcomes are %v with %d suspensions; expected none, at least half executed, and OutcomeOverloaded for the others", outcomeCounts, counts["Suspensions"])
-		}
-		return nil
-	})
+	executedCount := outcomeCounts[replica.OutcomeExecuted]
+	if counts["Suspensions"] > 0 || executedCount+outcomeCounts[replica.OutcomeOverloaded] != loadTransactionCount || executedCount < loadTransactionCount/2 {
+		t.Errorf("the outcomes are %v with %d suspensions; expected none, at least half executed, and OutcomeOverloaded for the others", outcomeCounts, counts["Suspensions"])
+	}
 }
 
 // The burst ends before its first piece is decided, so the key has no backlog yet.
