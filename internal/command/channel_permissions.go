@@ -55,6 +55,9 @@ func (k *KeyPermissions) checkChannelPattern(pattern []byte) error {
 
 // checkSubscription is CheckCommand for the class registry.ClassConnection.
 func (k *KeyPermissions) checkSubscription(spec *registry.Spec, arguments [][]byte) (err error) {
+	if k.matcher != nil { // A script cannot subscribe, and the results of its redis.acl_check_cmd are part of the log's format.
+		return nil
+	}
 	for index := 1; index < len(arguments) && err == nil; index++ {
 		switch spec.Name {
 		case "subscribe":
