@@ -93,6 +93,13 @@ func (s *Status) Check() error {
 			errs = append(errs, fmt.Errorf("partition %d: %s", p.ID, failure))
 		}
 	}
+	if s.Health != nil { // It has every node's reports, while a replica forgets its comparison at a restart.
+		for _, condition := range s.Health.Conditions {
+			if condition.Kind == health.KindReplicasDiffer || condition.Kind == health.KindHalted {
+				errs = append(errs, errors.New(condition.Summary))
+			}
+		}
+	}
 	return errors.Join(errs...)
 }
 

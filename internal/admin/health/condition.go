@@ -24,6 +24,7 @@ const (
 	KindIsolated         Kind = "isolated"
 	KindNoMajority       Kind = "no_majority"
 	KindUnverifiedDisks  Kind = "unverified_disks"
+	KindLostDisks        Kind = "lost_disks"
 	KindUninitialized    Kind = "uninitialized"
 	KindRestoring        Kind = "restoring"
 	KindHalted           Kind = "halted"

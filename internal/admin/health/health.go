@@ -19,6 +19,8 @@ type Replica struct {
 	// Voters are the live sites of Epoch.
 	Voters   knowledge.SiteSet `json:"voters"`
 	IsHalted bool              `json:"halted,omitempty"`
+	// HasLostDisk is set if Epoch names another incarnation at the replica's site.
+	HasLostDisk bool `json:"lost_disk,omitempty"`
 	// IsRestoring is set while a restore that is or may be unfinished refuses clients.
 	IsRestoring bool `json:"restoring,omitempty"`
 	// Refusal is the cause and remedy of a refusal of clients, other than a missing majority.

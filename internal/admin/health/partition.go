@@ -177,7 +177,11 @@ func (a *assessment) isAtRisk(margin int) bool { return margin == 0 && len(a.Sit
 func (a *assessment) explainRefusal(p *Partition, reports []observedReplica) Condition {
 	missing := a.getAllSites() &^ p.reachable
 	refusingIndex := slices.IndexFunc(reports, func(report observedReplica) bool { return report.Refusal != "" && report.Epoch == p.Epoch })
-	switch {
+	switch lostSites := a.findLostMajority(reports); {
+	case lostSites != 0:
+		return a.newCondition(KindLostDisks, SeverityCritical, lostSites, "the disks of "+a.formatSites(lostSites)+" are lost",
+			"The other voters are no majority, so no replica can catch up. Start enough of those nodes on their own disks again. "+
+				"If the disks are gone, wipe nothing, and run 'onetrip backup --salvage' as docs/backup.md describes.")
 	case a.result.IsIsolated:
 		return a.newCondition(KindIsolated, SeverityCritical, knowledge.NewSiteSet(a.OwnSite), "this node is isolated",
 			"It reaches no other site, so their state is unknown, and they may be serving. Ask a node at another site, and check the network of "+a.Sites[a.OwnSite]+".")
@@ -203,6 +207,23 @@ func (a *assessment) explainRefusal(p *Partition, reports []observedReplica) Con
 		kind, summary, missing = KindRestoring, "a restore is not known to have finished", 0
 	}
 	return a.newCondition(kind, SeverityCritical, missing, summary, formatSentence(reports[refusingIndex].Refusal))
+}
+
+// findLostMajority returns the voters of the latest reported epoch that have lost their disks, if the others are no majority.
+func (a *assessment) findLostMajority(reports []observedReplica) (lostSites knowledge.SiteSet) {
+	if len(reports) == 0 {
+		return 0
+	}
+	latest := slices.MaxFunc(reports, func(first, second observedReplica) int { return cmp.Compare(first.Epoch, second.Epoch) })
+	for _, report := range reports {
+		if report.HasLostDisk && report.Epoch == latest.Epoch && latest.Voters.Has(report.site) {
+			lostSites = lostSites.With(report.site)
+		}
+	}
+	if (latest.Voters &^ lostSites).Count() >= a.majority {
+		return 0
+	}
+	return lostSites
 }
 
 func (a *assessment) describeRebootQuorum() string {

@@ -45,6 +45,7 @@ func (r *Reporter) describeReplica(v View, id placement.PartitionID) (health.Rep
 		return described, status
 	}
 	described.Epoch, described.Scheme, described.Voters = configuration.Epoch, configuration.Scheme.Name, configuration.Scheme.Live
+	described.HasLostDisk = configuration.Members[v.Cluster.GetSite(v.Self)].Incarnation != status.Member.Incarnation
 	if !isServing {
 		described.Refusal = local.DescribeRefusal(status)
 	}
