@@ -13,6 +13,11 @@ const maxReportedTimeError order.Milliseconds = 2000
 // replyUnknownTime answers a command for which isRefusedForUnknownTime holds. No row depends on it.
 const replyUnknownTime = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix + registry.LineEnd
 
+// IsUnknownTimeReply reports whether reply has the text of that refusal.
+func IsUnknownTimeReply(reply []byte) bool {
+	return string(reply) == replyUnknownTime || string(reply) == replyPendingStep
+}
+
 // isRefusedForUnknownTime reports whether the program must have no effect, because its reply could be wrong (rule T14).
 func (x *executor) isRefusedForUnknownTime() bool {
 	return x.hasUnknownTime && (x.refusesUncertainWrites() || x.program.hasOnlyReads())

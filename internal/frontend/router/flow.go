@@ -229,10 +229,7 @@ func (c *core) sendReply(to requester, reply Reply) {
 	if reply.Cost > 0 && to.connection != nil && to.connection.Credits != nil {
 		to.connection.Credits.RecordCost(reply.Cost)
 	}
-	if reply.Outcome == replica.OutcomeUnknown {
-		reply.Data = ReplyUnknown.Data // for IsUnknownReply
-	}
-	c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
+	c.completions = append(c.completions, completion{done: to.done, reply: reply.getCanonicalData()})
 }
 
 func (c *core) receiveLocalReply(r *request, reply Reply) {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -28,6 +29,27 @@ var (
 
 // IsUnknownReply reports whether a Router has answered with ReplyUnknown. It compares the address, since a script can return that text.
 func IsUnknownReply(data []byte) bool { return len(data) > 0 && &data[0] == &ReplyUnknown.Data[0] }
+
+// canonicalRefusals has the Data of each Reply that refuses a client's operation.
+var canonicalRefusals = [][]byte{ReplyOverloaded.Data, ReplyNoQuorum.Data, ReplyRestoring.Data, replyOvertaken.Data, replyBehindUnknown.Data}
+
+// IsRefusalReply is IsUnknownReply for -NOQUORUM and -OVERLOADED too.
+func IsRefusalReply(data []byte) bool {
+	return IsUnknownReply(data) || len(data) > 0 && slices.ContainsFunc(canonicalRefusals, func(refusal []byte) bool { return &data[0] == &refusal[0] })
+}
+
+// getCanonicalData returns Data at the address that IsRefusalReply expects, which a forwarded reply has lost.
+func (r *Reply) getCanonicalData() []byte {
+	if r.Outcome == replica.OutcomeUnknown {
+		return ReplyUnknown.Data
+	}
+	if r.Outcome != replica.OutcomeExecuted {
+		if index := slices.IndexFunc(canonicalRefusals, func(refusal []byte) bool { return bytes.Equal(refusal, r.Data) }); index >= 0 {
+			return canonicalRefusals[index]
+		}
+	}
+	return r.Data
+}
 
 func newRefusal(outcome replica.Outcome, message string) Reply {
 	return Reply{Outcome: outcome, Data: slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))}

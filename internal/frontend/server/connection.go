@@ -286,7 +286,7 @@ func (c *connection) writeBatch(batch *request) error {
 		current := batch
 		batch = batch.next
 		reply := current.getReply()
-		c.server.Refusals.countReply(reply)
+		c.server.Refusals.countReply(reply, current.hasScript)
 		if !current.isRead {
 			unknownCount += current.countUnknownWrites()
 		} else if (current.hasRecordedSize || current.replyKey != 0 && len(reply) >= minRecordedBytes) && len(reply) > 0 && resp.Type(reply[0]) != resp.TypeError {

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // RefusalCodes are the error codes with which the cluster, not the command, fails.
@@ -14,11 +16,15 @@ var RefusalCodes = [...]string{"NOQUORUM", "OVERLOADED", "UNKNOWN"}
 // RefusalCounts counts the replies with each of RefusalCodes. It is safe for concurrent use.
 type RefusalCounts [len(RefusalCodes)]atomic.Uint64
 
-// countReply counts reply, which is in RESP2, if it is a refusal.
-func (r *RefusalCounts) countReply(reply []byte) {
-	if index := findRefusalCode(reply); index >= 0 {
+// countReply counts reply, which is in RESP2, if it is a refusal. A script may reply with any error of its own.
+func (r *RefusalCounts) countReply(reply []byte, hasScript bool) {
+	if index := findRefusalCode(reply); index >= 0 && (!hasScript || isRefusalOfCluster(reply)) {
 		r[index].Add(1)
 	}
+}
+
+func isRefusalOfCluster(reply []byte) bool {
+	return router.IsRefusalReply(reply) || &reply[0] == &replyReadDiscarded[0] || &reply[0] == &replyWriteDiscarded[0] || command.IsUnknownTimeReply(reply)
 }
 
 // findRefusalCode returns an index of RefusalCodes, or -1.

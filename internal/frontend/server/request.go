@@ -17,6 +17,7 @@ type request struct {
 	protocol         resp.Protocol
 	isRead           bool
 	isListing        bool
+	hasScript        bool
 	returnsValues    bool // true for every read
 	deferred         deferredReplies
 	replyKey         replyKey // 0 unless it is a read of values

@@ -120,7 +120,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	r.call = c.call.cloneRecord()
 	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
-	r.isListing = operations[0].Kind == command.KindPartitionRead
+	r.isListing, r.hasScript = operations[0].Kind == command.KindPartitionRead, operations[0].HasScript
 	c.mayHaveListings = c.mayHaveListings || r.isListing
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if r.hasCredit = operations[0].CostClass != 0 && (!r.isRead || operations[0].HasScript); r.hasCredit {
