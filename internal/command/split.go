@@ -19,6 +19,19 @@ func (o *Operation) MaySpanSlots() bool {
 	return opcode < registry.OpcodeCount && definitions[opcode].Traits&registry.TraitSpansSlots != 0
 }
 
+// ListsAllSlots reports whether the operation is a DBSIZE, or a KEYS whose pattern is not confined to one slot.
+func (o *Operation) ListsAllSlots() bool {
+	var decoded program
+	if o.Kind != KindPartitionRead || decoded.decodePayload(o.Payload) != nil {
+		return false
+	}
+	if decoded.isSingle(registry.OpcodeListKeys) {
+		slots := findPatternSlots(decoded.instructions[0].Words[0])
+		return slots.First != slots.Last
+	}
+	return decoded.isSingle(registry.OpcodeCountKeys)
+}
+
 // SplitRead divides an operation for which MaySpanSlots holds into one part for each owner in table, with
 // Partition and Claims set. Slots in a gap of table form a part whose claims have version 0. A part can be
 // split again. If partIndexes is nil, the reply is the sum or the concatenation of the parts' replies. Otherwise it is an array

@@ -36,6 +36,7 @@ type features struct {
 	upgrader     *upgrade.Service
 	bootstrapper *bootstrap.Service
 	slotOwners   *slotowner.Reader
+	dataServer   *dataserver.Server
 	slotHints    *slothints.Service
 	rebalancer   *rebalance.Planner
 	coordinator  *reconfiguration.Coordinator
@@ -111,13 +112,13 @@ func (n *node) setUpBackup() {
 		Logger: n.logger, Monitor: n.monitor, Storage: n.storage, Metrics: n.metrics, Reporter: n.reporter, ScanLimiter: scanLimiter,
 		Views: n.views, Calls: n.calls, Agreement: n.agreement,
 	})
-	dataServer := dataserver.New(dataserver.Dependencies{
+	n.dataServer = dataserver.New(dataserver.Dependencies{
 		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
 		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper, RequestOpening: n.upgrader.ForceJoin,
 	})
-	n.addRoutes(admin.NewDataRoutes(dataServer)...)
+	n.addRoutes(admin.NewDataRoutes(n.dataServer)...)
 	n.addTask(n.comparator.RunComparisons)
-	n.addTask(dataServer.CheckUnknownRestores)
+	n.addTask(n.dataServer.CheckUnknownRestores)
 }
 
 func (n *node) setUpOperatorCommands() {

@@ -148,7 +148,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	})
 	n.pubSub = pubsub.New(n.feeds, n.logger)
 	n.server = server.New(server.Options{
-		Backend: n.router, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
+		Backend: backend{n.router, n}, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.ServerTLS, Users: n.access.Users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 		CountKeys: n.router.CountKeys, Waiters: &n.storage.Waiters, PubSub: n.pubSub, Audit: n.auditLog,
 	})

@@ -60,12 +60,17 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Re
 	if movedReply != nil {
 		return *movedReply
 	}
+	return p.scanSnapshot(ctx, snapshot, now, read.operation.Payload)
+}
+
+// scanSnapshot runs the KEYS or DBSIZE in payload. The caller holds scanSemaphore.
+func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Snapshot, now order.Interval, payload []byte) router.Reply {
 	earliest, err := p.options.Monitor.WaitForLowerEnd(ctx)
 	if err != nil {
 		return p.getRefusal(replica.OutcomeNoQuorum)
 	}
 	now.Earliest = min(now.Earliest, earliest)
-	reply := command.ReadSnapshot(cancelableSnapshot{snapshot, ctx}, now, read.operation.Payload)
+	reply := command.ReadSnapshot(cancelableSnapshot{snapshot, ctx}, now, payload)
 	if ctx.Err() != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}

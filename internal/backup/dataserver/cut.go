@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,7 +68,7 @@ func mapPartitions[Result any](ids []placement.PartitionID, query func(placement
 func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions) (pinned admin.PinnedCut, err error) {
 	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
 	lead := s.Calls.GetDialTimeout()
-	positions, err := s.choosePositions(ctx, ids, lead)
+	positions, _, err := s.choosePositions(ctx, ids, lead, nil)
 	if err != nil {
 		return pinned, err
 	}
@@ -88,21 +89,32 @@ func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.P
 	return pinned, err
 }
 
-// choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead.
-func (s *Server) choosePositions(ctx context.Context, ids []placement.PartitionID, lead time.Duration) (cut.Positions, error) {
+// choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead,
+// and the nodes that they are from. It does not call the replicas that this site has of interruptedIDs.
+func (s *Server) choosePositions(
+	ctx context.Context, ids []placement.PartitionID, lead time.Duration, interruptedIDs []placement.PartitionID,
+) (cut.Positions, map[placement.PartitionID]config.NodeID, error) {
 	type sample struct {
 		order.Position
 		receiveTime time.Time
+		node        config.NodeID
 	}
 	samples, err := mapPartitions(ids, func(id placement.PartitionID) (sample, error) {
-		position, err := rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
-		return sample{position, time.Now()}, err
+		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (sample, error) {
+			if cluster := s.Views.GetCluster(); cluster.GetSite(target) == cluster.GetSite(s.Self) && slices.Contains(interruptedIDs, id) {
+				return sample{}, view.ErrNotServing
+			}
+			defer partition.GetProgressCallback(ctx)()
+			position, err := rpc.CallNode[order.Position](ctx, s.Calls, target, methodFindPosition, id)
+			return sample{position, time.Now(), target}, err
+		})
 	})
-	positions := cut.Positions{}
+	positions, nodes := cut.Positions{}, map[placement.PartitionID]config.NodeID{}
 	for id, sampled := range samples {
+		nodes[id] = sampled.node
 		positions[id] = order.Position{Epoch: sampled.Epoch, Timestamp: sampled.Timestamp.Add(time.Since(sampled.receiveTime) + lead)}
 	}
-	return positions, err
+	return positions, nodes, err
 }
 
 func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (order.Position, error) {
@@ -138,12 +150,16 @@ func (s *Server) pinAtReplicas(ctx context.Context, request admin.CutSnapshot) (
 	return cut.Snapshot{}, failure
 }
 
-func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (snapshot cut.Snapshot, err error) {
+func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
+	return s.pinLocalSnapshot(ctx, request, version.GetActive() >= 2) // A node of release 05be01f4 would not release the replies.
+}
+
+func (s *Server) pinLocalSnapshot(ctx context.Context, request admin.CutSnapshot, shouldHoldReplies bool) (snapshot cut.Snapshot, err error) {
 	local := s.Views.GetPartitions()[request.Partition]
 	if local == nil || local.GetStatus().IsHalted {
 		return snapshot, view.ErrNotServing
 	}
-	if version.GetActive() >= 2 { // A node of release 05be01f4 would not release the replies.
+	if shouldHoldReplies {
 		if err := local.HoldReplies(ctx, partition.PinID(request.ID), request.Position.Timestamp); err != nil {
 			return snapshot, err
 		}

@@ -49,6 +49,7 @@ type Server struct {
 	Dependencies
 	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
 	writePacers sync.Map
+	listings    listingQueue
 }
 
 // New returns the Server of a node, and registers its call methods.
@@ -65,6 +66,8 @@ func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodFindSplits, s.findSplits)
 	rpc.AddMethod(s.Calls, methodFindPosition, s.findPosition)
 	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
+	rpc.AddMethod(s.Calls, methodPinListing, s.pinListing)
+	rpc.AddMethod(s.Calls, methodListPinnedKeys, s.listPinnedKeys)
 	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)
 	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
 	rpc.AddStreamMethod(s.Calls, methodReadChanges, s.sendChanges)

@@ -34,6 +34,9 @@ func newPartCallbacks(partCount int, partIndexes []uint16, done func(reply []byt
 	return callbacks
 }
 
+// MergeListings merges the replies to the parts of a KEYS or DBSIZE.
+func MergeListings(replies [][]byte) []byte { return mergeReplies(replies, nil) }
+
 func mergeReplies(replies [][]byte, partIndexes []uint16) []byte {
 	if index := slices.IndexFunc(replies, func(reply []byte) bool { return resp.Type(reply[0]) == resp.TypeError }); index >= 0 {
 		return replies[index]

@@ -1,0 +1,130 @@
+package dataserver
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
+)
+
+// A listing, which is a KEYS or DBSIZE of several partitions, reads a cut (rule X18) that only one replica of each pins.
+
+const (
+	methodPinListing     rpc.Method = "pin-listing"
+	methodListPinnedKeys rpc.Method = "list-pinned-keys"
+	// firstListingLead is the time for a call to reach a replica of this site. It grows with each failed attempt.
+	firstListingLead = 10 * time.Millisecond
+)
+
+// listingCut is a cut whose snapshots are at nodes.
+type listingCut struct {
+	cut.Cut
+	id    admin.CutID
+	nodes map[placement.PartitionID]config.NodeID
+}
+
+type pinnedListing struct {
+	Snapshot admin.CutSnapshot `json:"snapshot"`
+	Payload  []byte            `json:"payload"`
+	Timeout  time.Duration     `json:"timeout"`
+}
+
+// pinListingCut returns a cut with every write that was acknowledged before the call. The caller must release it.
+func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
+	for lead, align := firstListingLead, cut.AlignNearTimestamps; ; lead, align = min(3*lead, s.Calls.GetDialTimeout()), cut.AlignTimestamps {
+		isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
+		positions, nodes, err := s.choosePositions(ctx, ids, lead, s.Router.ListInterruptedPartitions())
+		if err != nil {
+			return nil, err
+		}
+		for id, position := range positions {
+			position.Timestamp = position.Timestamp.Add(s.estimateCallDelay(nodes[id]))
+			positions[id] = position
+		}
+		positions = align(positions)
+		pinned := &listingCut{id: admin.CutID(rand.Uint64()), nodes: nodes}
+		snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
+			return rpc.CallNode[cut.Snapshot](ctx, s.Calls, nodes[id], methodPinListing, admin.CutSnapshot{ID: pinned.id, Partition: id, Position: positions[id]})
+		})
+		if err == nil {
+			if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); err == nil {
+				return pinned, nil
+			}
+		}
+		go s.releaseListingCut(pinned)
+		s.Logger.Debug("choosing another cut for KEYS or DBSIZE", "cause", err)
+	}
+}
+
+// estimateCallDelay returns the wide-area time from the start of a call to its handler, and from a handler to its result.
+func (s *Server) estimateCallDelay(node config.NodeID) time.Duration {
+	const roundTripCount = 4 // TCP, TLS, the handshake and the call
+	cluster := s.Views.GetCluster()
+	roundTrips, _, _ := s.Monitor.GetRoundTrips()
+	return roundTripCount * roundTrips[cluster.GetSite(s.Self)][cluster.GetSite(node)]
+}
+
+// pinListing omits rule X24, by which a client that polls DBSIZE would delay every write.
+func (s *Server) pinListing(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
+	return s.pinLocalSnapshot(ctx, request, false)
+}
+
+// releaseListingCut leaves the snapshot of an unreachable node to its lease.
+func (s *Server) releaseListingCut(pinned *listingCut) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*s.Calls.GetDialTimeout())
+	defer cancel()
+	nodes := slices.Compact(slices.Sorted(maps.Values(pinned.nodes)))
+	rpc.CallNodes[struct{}](ctx, s.Calls, nodes, methodUpdateCutLease, admin.CutLease{ID: pinned.id, IsReleased: true})
+}
+
+// readListing returns the reply to operation in RESP.
+func (s *Server) readListing(ctx context.Context, pinned *listingCut, operation command.Operation) []byte {
+	parts, _, err := command.SplitRead(operation, pinned.Slots)
+	if err != nil {
+		return resp.AppendError(nil, "ERR "+err.Error())
+	}
+	replies := make([][]byte, len(parts))
+	var calls sync.WaitGroup
+	for index, part := range parts {
+		calls.Go(func() {
+			name := admin.CutSnapshot{ID: pinned.id, Partition: part.Partition, Position: pinned.Positions[part.Partition]}
+			request := pinnedListing{name, part.Payload, time.Until(operation.Deadline)}
+			var err error
+			if replies[index], err = rpc.CallNode[[]byte](ctx, s.Calls, pinned.nodes[part.Partition], methodListPinnedKeys, request); err != nil {
+				replies[index] = router.ReplyNoQuorum.Data
+			}
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				replies[index] = router.ReplyOverloaded.Data
+			}
+		})
+	}
+	calls.Wait()
+	return router.MergeListings(replies)
+}
+
+func (s *Server) listPinnedKeys(ctx context.Context, request pinnedListing) (reply []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, request.Timeout)
+	defer cancel()
+	local := s.Views.GetPartitions()[request.Snapshot.Partition]
+	if local == nil {
+		return nil, admin.ErrCutLost
+	}
+	err = local.UsePin(partition.PinID(request.Snapshot.ID), request.Snapshot.Position, func(pin *partition.Pin) error {
+		reply = local.ListPinnedKeys(ctx, pin, request.Payload).Data
+		return nil
+	})
+	return reply, err
+}

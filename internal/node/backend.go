@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/platform/version"
+)
+
+// backend is the server.Backend of a node. A KEYS or DBSIZE of several partitions reads a cut, and the router takes any other operation.
+type backend struct {
+	*router.Router
+	node *node
+}
+
+func (b backend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
+	if operation.Kind == command.KindPartitionRead && version.GetActive() >= 2 && len(b.node.views.GetPlacement().GetPartitionIDs()) > 1 && operation.ListsAllSlots() {
+		b.node.dataServer.SubmitListing(operation, done)
+	} else {
+		b.Router.SubmitFrom(connection, operation, done)
+	}
+}

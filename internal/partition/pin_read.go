@@ -1,0 +1,27 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
+func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, payload []byte) router.Reply {
+	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
+		return router.ReplyRestoring
+	}
+	select {
+	case p.backgroundReads.scanSemaphore <- struct{}{}:
+		defer func() { <-p.backgroundReads.scanSemaphore }()
+	case <-ctx.Done():
+		return p.getRefusal(replica.OutcomeOverloaded)
+	}
+	var now order.Interval
+	if err := p.callOnLoop(ctx, func() error { now = p.interval; return nil }); err != nil {
+		return p.getRefusal(replica.OutcomeOverloaded)
+	}
+	return p.scanSnapshot(ctx, pin.Snapshot, now, payload)
+}

@@ -1,0 +1,56 @@
+package nodesim
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// The slot of {b} is in partition 0, and that of {a} in partition 1. Each of the keys has one of its two names at every instant.
+func TestKeysAndKeyCountSplitNoTransaction(t *testing.T) {
+	runOnEquidistantSites(t, 40*time.Millisecond, func(t *testing.T, p procedure) {
+		const keyCount, duration = 8, 4 * time.Second
+		for key := range keyCount {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", fmt.Sprint("{a}", key), "cart")
+		}
+		var running sync.WaitGroup
+		start := time.Now()
+		for key := range keyCount {
+			running.Go(func() {
+				time.Sleep(time.Duration(key) * 7 * time.Millisecond)
+				for source, destination := fmt.Sprint("{a}", key), fmt.Sprint("{b}", key); time.Since(start) < duration; source, destination = destination, source {
+					if reply := p.runCommand(p.Sites[key%2][0], "RENAME", source, destination); reply != "OK" {
+						t.Errorf("RENAME replies %q, expected OK", reply)
+					}
+				}
+			})
+		}
+		for ; time.Since(start) < duration; time.Sleep(11 * time.Millisecond) {
+			running.Go(func() {
+				if reply := p.runCommand(p.Sites[2][0], "DBSIZE"); reply != fmt.Sprint(keyCount) {
+					t.Errorf("DBSIZE replies %q, expected %d", reply, keyCount)
+				}
+				if reply := p.runCommand(p.Sites[2][1], "KEYS", "*"); strings.Count(reply, "{") != keyCount {
+					t.Errorf("KEYS replies %q, expected %d keys", reply, keyCount)
+				}
+			})
+		}
+		running.Wait()
+	})
+}
+
+func TestKeyCountReadsAnotherSiteWhileANodeIsDown(t *testing.T) {
+	runOnEquidistantSites(t, 150*time.Millisecond, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		p.Sites[2][1].SetPaused(true)
+		defer p.Sites[2][1].SetPaused(false)
+		time.Sleep(3 * time.Second)
+		for range 5 {
+			if reply := p.runCommand(p.Sites[2][0], "DBSIZE"); reply != "2" {
+				t.Errorf("DBSIZE replies %q, expected 2", reply)
+			}
+		}
+	})
+}
