@@ -51,7 +51,9 @@ func (x *exchangeState) getPartner(partition slotmap.PartitionID) *partner {
 	return x.partners[partition]
 }
 
-func (p *partner) hasInputSince(since time.Duration) bool { return p.inputAt != 0 && p.inputAt >= since }
+func (p *partner) hasInputSince(since time.Duration) bool {
+	return p.inputAt != 0 && p.inputAt >= since
+}
 
 // arePartnersExecuting reports whether each other one of partitions has sent an input at or after since. A wait for them is then due
 // to a queue, not to a failure.

@@ -18,11 +18,11 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// listKeysInSlots returns keyCount keys with distinct hash tags, whose slots are from firstSlot to lastSlot.
-func listKeysInSlots(keyCount int, firstSlot, lastSlot uint16) (keys []any) {
+// listKeysInSlots returns keyCount keys with distinct hash tags, whose slots are at most lastSlot.
+func listKeysInSlots(keyCount int, lastSlot uint16) (keys []any) {
 	for index := 0; len(keys) < keyCount; index++ {
 		key := fmt.Sprintf("{show%d}", index)
-		if slot := slotmap.GetSlot([]byte(key)); firstSlot <= slot && slot <= lastSlot {
+		if slotmap.GetSlot([]byte(key)) <= lastSlot {
 			keys = append(keys, key)
 		}
 	}
@@ -78,7 +78,7 @@ func (p procedure) checkWrites(keys []any) error {
 func TestSweepBehindAWaitingCartBlocksNoOtherSlot(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		const holdCount = 40
-		counters := listKeysInSlots(8, 0, slotmap.SlotCount/2-1)
+		counters := listKeysInSlots(8, slotmap.SlotCount/2-1)
 		time.Sleep(settlingDuration)
 		var holds sync.WaitGroup
 		for _, counter := range append(counters, "{b}") {
@@ -97,7 +97,7 @@ func TestSweepBehindAWaitingCartBlocksNoOtherSlot(t *testing.T) {
 
 func TestReadBehindAWaitingCartBlocksNoOtherKey(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		counters := listKeysInSlots(8, 0, slotmap.SlotCount/2-1)
+		counters := listKeysInSlots(8, slotmap.SlotCount/2-1)
 		time.Sleep(settlingDuration)
 		stopReads := p.repeatCommand(p.Sites[0][0], 250*time.Millisecond, append([]any{"MGET", "{b}"}, counters...)...)
 		p.blockKey("{b}", "MSET", "{b}", 1, "{a}", 1)
@@ -108,7 +108,7 @@ func TestReadBehindAWaitingCartBlocksNoOtherKey(t *testing.T) {
 
 func TestWaitingScriptBlocksNoResolveInOtherSlots(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		keys := listKeysInSlots(4, 0, slotmap.SlotCount/2-1)
+		keys := listKeysInSlots(4, slotmap.SlotCount/2-1)
 		time.Sleep(settlingDuration)
 		p.blockKey("{b}sold", "EVAL", "redis.call('INCR', ARGV[1]) return redis.call('INCR', ARGV[2])", 2, "{b}", "{a}", "{b}sold", "{a}sold")
 		testutil.RequireNoError(t, p.checkReplies(keys, "OK", func(key any) []any { return []any{"ONCE", "order", "SET", key, 1} }))
@@ -125,7 +125,7 @@ func TestWaitingCartBlocksNoMovingSlot(t *testing.T) {
 			return err
 		})
 		p.blockKey("{b}", "MSET", "{b}", 1, "{c}", 1)
-		knownissue.ExpectFailure(t, func() error { return p.checkWrites(listKeysInSlots(200, 0, slotmap.SlotCount/3-1)) })
+		knownissue.ExpectFailure(t, func() error { return p.checkWrites(listKeysInSlots(200, slotmap.SlotCount/3-1)) })
 	})
 }
 
