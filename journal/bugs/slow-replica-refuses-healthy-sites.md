@@ -5,9 +5,11 @@ Row O5, `slow_replica_refuses_healthy_sites`, found by a model that tested under
 [Stolen time](../design/stolen-time.md) has the three causes and the measurements of each change. Those changes, from f6eeb225, are restored: the slowest voter lowers no other site's limit if it can become
 a learner, a replica reports only its own utilization, and a learner runs after its node's congested connections. The starved site's commands then load its neighbour.
 
-`TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite` had 18,799 `-OVERLOADED` at the six other sites before.
+`TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite` had 18,799 `-OVERLOADED` at the six other sites before. Five of them now have no error in seeds 1 to 5.
 
 ## Open
+
+Milan, which takes over the starved site's commands, refused 1,556 and 172 commands in two of those seeds. The test's requirement of no error there, and none at all after 4 s, is an intermittent expected failure.
 
 The script's default of three sites still fails, as does any cluster whose other voters are a bare majority. The slow replica must then stay a voter, and the others admit no more than it executes.
 Ignoring its delay would let its backlog grow without bound. Letting it leave would make the next failure an outage until it has caught up. Neither was tried.

@@ -5,8 +5,8 @@ Row O6, `slow_syncs_give_unknown_outcomes`, found by a model that tested under l
 A replica refuses writes after three syncs in a row of 225 ms or more. It measured a sync with the clock of its previous step, which is up to 25 ms old, so such a sync often counted as fast and reset the count.
 The replica then admitted writes that were closed over until their deadline. `NotifySynced` now takes the current clock. That costs nothing.
 
-`TestSyncIsMeasuredUntilItsEndAndNotTheLastStep` checks the measurement. `TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome` had 875 `-UNKNOWN` in 13 s, and has 26.
-It is still expected to fail on about 270 `-NOQUORUM`, whose cause was not examined.
+`TestSyncIsMeasuredUntilItsEndAndNotTheLastStep` checks the measurement. `TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome` had 875 `-UNKNOWN` in 13 s, and has 26 to 69 in five seeds.
+It is still expected to fail on 213 to 583 `-NOQUORUM`, whose cause was not examined.
 
 ## Not reproduced
 

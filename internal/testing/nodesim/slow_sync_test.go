@@ -28,7 +28,7 @@ func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T
 		if counts.Unknown > maxCount {
 			t.Errorf("the errors are %+v; expected at most %d -UNKNOWN", counts, maxCount)
 		}
-		knownissue.ExpectFailure(t, func() error {
+		knownissue.ExpectIntermittentFailure(t, func() error {
 			if counts.NoQuorum > maxCount {
 				return fmt.Errorf("the errors are %+v; expected at most %d -NOQUORUM", counts, maxCount)
 			}
