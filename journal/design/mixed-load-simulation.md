@@ -17,21 +17,23 @@ Each seed now draws its proportions, and a third have no transaction across slot
 
 | Fix that was reverted | Result |
 | --- | --- |
-| Pages of a moving slot (L1) | Both of two seeds with a resize, the first included, through the check of declared access. Without that check, none of about 12 |
-| Order of an `-UNKNOWN` write (L2) | One seed of about 45, in which a read overtook the write. Most of them were chosen for a resize, or for a leader and a paused partition |
+| Pages of a moving slot (L1) | Both of two seeds with a resize, the first included, through the check of declared access. Without that check, none of 12 |
+| Order of an `-UNKNOWN` write (L2) | One seed of 37, in which a read overtook the write. They were chosen for a resize, or for a leader and a paused partition |
 | Index rows of long keys (C1) | One of six seeds, by the digests |
-| Dependent reads during a resize (C2) | Not found in about 20 seeds with a resize. Its crash needs two threads, and the simulator has one |
-| `MGET` before the first transaction (W1) | Three of 17 seeds had a cycle. One of about 45 others had the refusal |
+| Dependent reads during a resize (C2) | Not found in 12 seeds with a resize. Its crash needs two threads, and the simulator has one |
+| `MGET` before the first transaction (W1) | Three of 17 seeds had a cycle. Of 37 others, five had a cycle, and one the refusal |
 | Repeats of a token (W3), on 05be01f4 | Nearly every seed had another count of `PUBLISH`, and one a commit after the error of a limit |
 
-L2, C2 and W1 were reverted together, as were L1 and C1. Each failure was attributed by its message or cycle.
+Several fixes were reverted in one build. At least one failure of each row was attributed by its message or cycle.
 
 ## New finds
 
 - The store slept under a `sync.Mutex` between file deletions, so simulated time stopped at a compaction. That lock is now a `timer.Mutex`. Real processes were not affected.
 - After all replicas of a partition have paused, a read of several partitions can follow a write that was sent after an `-UNKNOWN`, and precede the write that got it.
-  Two seeds showed it, once with `MGET` and once with `EVAL_RO`. The cause was not traced. `TestReadOfSeveralPartitionsFollowsUnknownWrite` is expected to fail in some seeds.
+  Two seeds showed it, once with `MGET` and once with `EVAL_RO`. The cause was not traced. `TestUnknownWritePrecedesLaterCommandsAfterPauses` is expected to fail in some seeds.
+- After such pauses, a write with `-UNKNOWN` also took effect after a later acknowledged write of its own key, although L2's fix was in. All sites had logged epoch 8 for 1.3 s, and one issued in it.
+  Another site's later write was still issued in epoch 7. Positions order by epoch first, while rule 7 compares only timestamps with the deadline. That may explain the second case above too. It is not fixed, and has the same test.
 - After such pauses under `leader`, commands can be refused for over 4 s. The planner then still compares with a cost of 1.2 s, so the pauses probably remain in the delay estimates.
   `TestServiceResumesAfterPausesOfAWholePartition` is expected to fail in some seeds. The mixed scenario keeps that check, and its first seed has no such pause.
 
-Neither of the last two has been reproduced on real processes.
+None of the last three has been reproduced on real processes.

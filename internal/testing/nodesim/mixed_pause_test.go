@@ -27,7 +27,8 @@ func expectFailureAfterPartitionPauses(t *testing.T, delayDivisor int, check fun
 }
 
 // A read or transaction that began before the -UNKNOWN of a write can precede that write, and follow one of another partition that was sent after that reply.
-func TestReadOfSeveralPartitionsFollowsUnknownWrite(t *testing.T) {
+// While two epochs issue, a later write of the same key can precede it too.
+func TestUnknownWritePrecedesLaterCommandsAfterPauses(t *testing.T) {
 	expectFailureAfterPartitionPauses(t, 4, func(_ *mixedRun, history *mixedload.History) error {
 		return history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: true})
 	})

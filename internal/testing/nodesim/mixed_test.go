@@ -99,7 +99,7 @@ func TestMixedLoadUnderRandomFaults(t *testing.T) {
 			{"replies", history.CheckReplies()},
 			{"strict serializability", history.CheckOrder(mixedload.OrderRules{})},
 			{"order on a connection", history.CheckOrder(mixedload.OrderRules{HasConnectionOrder: true})},
-			// TestReadOfSeveralPartitionsFollowsUnknownWrite has this check across keys.
+			// TestUnknownWritePrecedesLaterCommandsAfterPauses has this check across keys.
 			{"order after -UNKNOWN", history.CheckOrderOfEachObject(mixedload.OrderRules{HasUnknownOrder: r.plan.hasRightClocks()})},
 			{"jobs", history.CheckJobs()},
 			{"messages", history.CheckMessages()},
