@@ -15,7 +15,7 @@ Three of the four were expected failures that 9333b73c turned into ordinary test
 
 ## Tests
 
-- The core simulator's `isLate` exempted every position at or below the stable one while any proposal was suspended. It now requires the suspended row of that position.
+- The core simulator's `isLate` exempted every position at or below the stable one while any proposal was suspended. It now asks the replica whether that proposal is suspended. A first attempt looked for its row, which is written later, and failed one seed.
 - The node simulator's disk now has the [guard against a deadlock](../bugs/test-disk-deadlocks-in-clone.md), from package `crashfs`, which it shares with `disktest`.
 - `TestPipelinesAcrossSlotsFailNoCommandWhileSlotsMove` fails 2 of 8 seeds with 589f818b reverted, and still not the first. Every change alters which, so no chosen seed would stay useful.
   It is unchanged. The unit tests of that commit, with their mutations, are the guard.

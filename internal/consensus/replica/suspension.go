@@ -309,3 +309,9 @@ func (r *Replica) compactArrivals() {
 		t.compactedCount = len(keys.owners.arrivals)
 	}
 }
+
+// IsSuspended reports whether the proposal at position is suspended. It takes time linear in their number.
+func (r *Replica) IsSuspended(position order.Position) bool {
+	t := &r.transactions.suspension
+	return slices.ContainsFunc(t.queue, func(p *suspendedProposal) bool { return p.getPosition() == position && t.proposals[p.id] != nil })
+}

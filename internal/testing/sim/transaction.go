@@ -137,5 +137,5 @@ func (m *machine) checkpointExchangeRows(position order.Position) map[string][]b
 
 // isLate reports whether the proposal at position, which m is about to execute, is suspended.
 func (m *machine) isLate(position order.Position) bool {
-	return m.node.cluster.partitions != nil && m.GetExchangeRow(replica.BuildSuspendedRowKey(position)) != nil && !m.node.replica.GetStablePosition().IsBefore(position)
+	return m.node.cluster.partitions != nil && m.node.replica.IsSuspended(position)
 }
