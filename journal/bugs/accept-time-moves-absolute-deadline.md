@@ -13,3 +13,6 @@ Cost: about three bytes in a record with an absolute deadline. A backup with suc
 A rewrite of all records at the acceptance would also remove an unread key on time after a step ahead. It needs a scan of the whole partition, so I did not build it. Such a key is absent for every command, but its refund waits for its old remaining time.
 
 `absolute_deadline_test.go` shows it.
+
+Open: the deadline of an imported key, or one set before cluster version 2, has no such record, and still moves by the step.
+`nodesim.TestAcceptTimeKeepsUnixTimeOfImportedDeadline` and `command.TestAcceptedStepKeepsAbsoluteDeadlineOfEarlierRelease` are expected to fail.

@@ -9,7 +9,6 @@ Row W6, scripts `cart_message_is_overtaken` and `keyless_transaction_reorders_ch
 **Fix.** From cluster version 2 a message has the slot of its channel if the transaction covers that slot, and that piece declares the channel. It is gated because exactly one participant must
 record the message, whichever replicas a node follows. A transaction without keys takes all its channels as keys.
 
-**Cost.** Such a transaction on channels of several partitions now runs across them, and shares the limit of transactions on hot keys. A model that reviewed the fix pipelined 3,000 of them on
-two channels, and about 2,280 got `-OVERLOADED`. 05be01f4 refused none, but as many of a transaction that sets two keys. With one hash tag none is refused.
+**Cost.** Such a transaction on channels of several partitions now runs across them, and shares the limit of transactions on hot keys. So [a pipeline of them is refused](pipelined-publications-are-refused.md).
 
 **Test.** `command.TestMessageIsOrderedInTheSlotOfItsChannel`.

@@ -12,4 +12,5 @@ from the former master and subscribes once at the new one, which fails without a
 
 **Proposed fix.** Show one master while no node serves. A node must then tell a neighbour without a majority from a dead one.
 
-**Test.** None.
+**Tests.** Both are expected to fail. `clients.TestNodeRedisClusterKeepsShardChannelAfterOutage` runs the library through an outage of 15 s, and depends on timing.
+`server.TestMasterIsUnchangedWhileNoNodeOfSiteServes` shows the change of the master in every run.

@@ -34,6 +34,7 @@ The check is conservative: it also lists a transaction that only read the other 
 All chosen survivors must run this release.
 
 The writes behind a piece whose partner's input is lost stay lost, also in an intact partition: a replica stores only its own input. The printed time now precedes them.
+`nodesim.TestSalvageHasLastAcknowledgedWriteOfIntactPartition` is expected to fail: the salvage has none of 20 transactions, nor the plain `INCR` that follows them.
 
 The first two scripts also split a transaction, and require the status 0. They pass with `--split-transactions`.
 

@@ -9,5 +9,5 @@ Row R6. A model that watched the page under faults found these. `TestOverviewIsT
 | A key that a transaction only reads counts as written | The kind of the operation applies to all its keys | Open, expected failure |
 | Floors double after a restart during packet loss | The baseline is the lowest round trip since the start, and all of those have loss | Open, expected failure |
 | A running site behind a cut link shows "0 of 1" nodes up, and the map sends over that link | The page counts the nodes that answer its own node | Open; the count has an expected failure |
-| After a node's death the page shows 131 ms and "100% in one round trip", where clients see 230 ms | By reading, latency is measured at the replica, without the hop from the client's node | Open, no test |
-| The page stays green for 10 s while its node is paused | A poll every 2 s has a timeout of 8 s | Open, no test |
+| After a node's death the page shows 131 ms and "100% in one round trip", where clients see 230 ms | Latency is measured at the replica, and counts for its site, without the hop from the client's node | Open; `nodesim.TestOverviewShowsLatencyOfClientsAfterNodeFailure` is expected to fail, with 63 ms for 132 ms |
+| The page stays green for 10 s while its node is paused | A poll every 2 s has a timeout of 8 s | Open; `TestPageIsNotGreenAfterThreeMissedRefreshes` is expected to fail |

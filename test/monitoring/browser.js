@@ -131,6 +131,17 @@ const checks = {
     }
     assert.equal(await page.locator(".paused").count(), 0);
   },
+  // A paused node accepts requests and answers none. The page's clock is simulated. The test reads the printed class.
+  async "paused-node"() {
+    await page.clock.install({ time: 0 });
+    await page.clock.pauseAt(10 * timeoutMs);
+    do await page.reload();
+    while (!(await page.locator("#verdict.good, #verdict.warning, #verdict.bad").evaluate(({ classList }) => classList.contains("good"))));
+    await page.route("**/overview", () => {});
+    await Promise.all([page.waitForRequest("**/overview"), page.clock.runFor(6000)]);
+    console.log(`verdict: ${await page.locator("#verdict").getAttribute("class")}`);
+    await page.clock.resume();
+  },
   async contended() {
     await waitForCount("#sites circle.median", 3);
     await waitForText("#margin", "Survives 2 more site failures");

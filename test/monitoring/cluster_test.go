@@ -127,13 +127,15 @@ func findProgram(t *testing.T, name string) string {
 }
 
 // runProgram fails the test, with the program's output, unless the program succeeds.
-func runProgram(t *testing.T, input []byte, name string, arguments ...string) {
+func runProgram(t *testing.T, input []byte, name string, arguments ...string) string {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, findProgram(t, name), arguments...)
 	command.Stdin = bytes.NewReader(input)
-	if output, err := command.CombinedOutput(); err != nil {
+	output, err := command.CombinedOutput()
+	if err != nil {
 		t.Fatalf("%s %q: %v\n%s", name, arguments, err, output)
 	}
+	return string(output)
 }

@@ -2,8 +2,10 @@ package monitoring
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -98,5 +100,15 @@ func TestOverviewIsTrueDuringFaults(t *testing.T) {
 			}
 			return nil
 		}))
+	})
+}
+
+func TestPageIsNotGreenAfterThreeMissedRefreshes(t *testing.T) {
+	output := startCluster(t, localcluster.Options{}).checkPage("paused-node")
+	knownissue.ExpectFailure(t, func() error {
+		if strings.Contains(output, "verdict: good") {
+			return errors.New("the verdict is green 6 s after the node's last response; expected another colour")
+		}
+		return nil
 	})
 }

@@ -51,13 +51,13 @@ func requirePackages(t *testing.T) {
 	}
 }
 
-func runScenario(t *testing.T, input scenario) {
+func runScenario(t *testing.T, input scenario) string {
 	t.Helper()
 	requirePackages(t)
 	input.Chromium, input.ScreenshotDirectory = findProgram(t, "chromium"), *screenshotDirectory
 	encoded, err := json.Marshal(input)
 	testutil.RequireNoError(t, err)
-	runProgram(t, encoded, "node", "browser.js")
+	return runProgram(t, encoded, "node", "browser.js")
 }
 
 func TestScriptTypes(t *testing.T) {
@@ -65,11 +65,11 @@ func TestScriptTypes(t *testing.T) {
 	runProgram(t, nil, "node", "node_modules/typescript/bin/tsc", "--project", ".")
 }
 
-// checkPage runs the named scenario of browser.js on the page of the first node.
-func (c *secureCluster) checkPage(name string, texts ...string) {
+// checkPage runs the named scenario of browser.js on the page of the first node, and returns its output.
+func (c *secureCluster) checkPage(name string, texts ...string) string {
 	c.t.Helper()
 	client := c.getAdmin()
-	runScenario(c.t, scenario{Name: name, URL: "https://" + client.Address + "/", User: client.User, Password: string(client.Password), Texts: texts})
+	return runScenario(c.t, scenario{Name: name, URL: "https://" + client.Address + "/", User: client.User, Password: string(client.Password), Texts: texts})
 }
 
 func TestPageOfARunningCluster(t *testing.T) {

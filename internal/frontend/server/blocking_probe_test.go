@@ -2,10 +2,12 @@ package server
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -34,14 +36,34 @@ func TestProbesOfRemoteKeysShareARate(t *testing.T) {
 	blocked.expectReplies("[b x]")
 	waitUntil(t, "no key is polled", func() bool { return server.polledKeyCount.Load() == 0 })
 
+	if interval := computeProbeInterval(t, server, otherKeyCount); interval < 750*time.Millisecond {
+		t.Errorf("beside %d polled keys, the interval is %v, expected at least 750ms", otherKeyCount, interval)
+	}
+}
+
+// computeProbeInterval returns the time between the probes of a remote key while server polls otherKeyCount other keys.
+func computeProbeInterval(t *testing.T, server *testServer, otherKeyCount int64) time.Duration {
+	t.Helper()
 	arguments := bytes.Fields([]byte("BLPOP b 0"))
 	wait, err := command.CompileWait(command.Lookup(arguments[0]), arguments)
 	testutil.RequireNoError(t, err)
 	waiter := (&connection{server: server.Server, pipeline: newPipeline(&server.memory)}).startWait(wait, time.Now())
 	server.polledKeyCount.Add(otherKeyCount)
-	if _, interval := waiter.probeKeys(); interval < 750*time.Millisecond {
-		t.Errorf("beside %d polled keys, the interval is %v, expected at least 750ms", otherKeyCount, interval)
+	_, interval := waiter.probeKeys()
+	return interval
+}
+
+// No message announces a push at another node, so the interval of the probes is the delay of a push that just follows one.
+func TestPushToOneOfManyRemoteKeysIsNoticedWithin50Milliseconds(t *testing.T) {
+	checkInterval := func(keyCount int64) error {
+		const maxInterval = 50 * time.Millisecond
+		if interval := computeProbeInterval(t, startServer(t, newTestOptions()), keyCount-1); interval > maxInterval {
+			return fmt.Errorf("each of %d awaited remote keys is probed every %v, expected at most %v", keyCount, interval, maxInterval)
+		}
+		return nil
 	}
+	testutil.RequireNoError(t, checkInterval(1000))
+	knownissue.ExpectFailure(t, func() error { return checkInterval(2000) })
 }
 
 func TestWaitKnowsHowManyMembersItMayTake(t *testing.T) {

@@ -119,17 +119,22 @@ func TestCartsOnHotCountersOfTwoPartitionsFormNoQueue(t *testing.T) {
 	})
 }
 
+// setDelayInsideSites sets the one-way delay between the two nodes of each site.
+func (c *Cluster) setDelayInsideSites(hopDelay time.Duration) {
+	for _, site := range c.Sites {
+		for index, m := range site {
+			c.network.ChangeCondition(m.address, site[1-index].address, func(link *simnet.Condition) { link.Delay = hopDelay })
+		}
+	}
+}
+
 // The slow links inside the sites limit the counters to about 650 carts a second.
 func TestCartsBeyondTheCapacityOfHotCountersAreOnlyRefused(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const rate, seconds, hopDelay = 1500, 4, 1500 * time.Microsecond
 		var executedCount int
 		runScenario(t, Scenario{Seed: seed, Workload: keepFirstSites(newBookingLoad(t, 6*time.Second), 3), NodesPerSite: 2, InjectFaults: func(ctx context.Context, c *Cluster) error {
-			for _, site := range c.Sites {
-				for index, m := range site {
-					c.network.ChangeCondition(m.address, site[1-index].address, func(link *simnet.Condition) { link.Delay = hopDelay })
-				}
-			}
+			c.setDelayInsideSites(hopDelay)
 			c.SleepUntil(time.Second)
 			latencies, err := c.measureLatencies(ctx, rate*seconds, time.Second/rate, buildHotCart)
 			executedCount = len(latencies)

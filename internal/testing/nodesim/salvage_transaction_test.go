@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -91,19 +92,24 @@ func TestSalvageRefusesSplitTransactionsAndNamesTheirKeys(t *testing.T) {
 	})
 }
 
+// crashAndWipeSecondPartition restarts partition 0 from its disks and partition 1 without them, at sites 0 and 1. It also starts the stopped site 2.
+func (p procedure) crashAndWipeSecondPartition() {
+	p.Sites[0][0].Kill()
+	p.Sites[1][0].Kill()
+	restartEmpty(p.Sites[0][1], p.Sites[1][1])
+	for _, m := range append(p.ListMachines(2), p.Sites[0][0], p.Sites[1][0]) {
+		m.Start()
+	}
+	time.Sleep(2 * storeFlushDuration)
+}
+
 func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		p.stopSite(2)
 		startTime := time.Now()
 		replyTimes := p.incrementCounters(p.Sites[0][0], 20)
-		p.Sites[0][0].Kill()
-		p.Sites[1][0].Kill()
-		restartEmpty(p.Sites[0][1], p.Sites[1][1])
-		for _, m := range append(p.ListMachines(2), p.Sites[0][0], p.Sites[1][0]) {
-			m.Start()
-		}
-		time.Sleep(2 * storeFlushDuration)
+		p.crashAndWipeSecondPartition()
 		survivors, err := p.Sites[0][0].GetAdminClient().FindSurvivors(t.Context())
 		testutil.RequireNoError(t, err)
 		directory, _, err := p.runSalvage(p.Sites[0][0], true)
@@ -112,6 +118,25 @@ func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) {
 		if actual := survivors[0].CompleteTime; actual.Before(startTime.Add(-time.Second)) || count < len(replyTimes) && actual.After(replyTimes[count]) {
 			t.Errorf("the salvage has %d transactions and the time %v; they began at %v and were acknowledged at %v", count, actual, startTime, replyTimes)
 		}
+	})
+}
+
+func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		const transactionCount, expectedCount = 20, 21
+		time.Sleep(storeFlushDuration)
+		p.stopSite(2)
+		p.incrementCounters(p.Sites[0][0], transactionCount)
+		p.requireFirstReply(p.Sites[0][0], strconv.Itoa(expectedCount), "INCR", counterKeys[0])
+		p.crashAndWipeSecondPartition()
+		directory, _, err := p.runSalvage(p.Sites[0][0], true)
+		testutil.RequireNoError(t, err)
+		knownissue.ExpectFailure(t, func() error {
+			if count := p.restoreCounters(directory)[0]; count != expectedCount {
+				return fmt.Errorf("the salvage has %d increments of %s; expected all %d acknowledged ones", count, counterKeys[0], expectedCount)
+			}
+			return nil
+		})
 	})
 }
 

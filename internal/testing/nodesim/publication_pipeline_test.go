@@ -1,0 +1,42 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// checkPublicationPipeline returns an error unless all of a pipeline of transactions succeed, which each publish on both channels.
+func (p procedure) checkPublicationPipeline(firstChannel, secondChannel string) error {
+	const transactionCount = 3000
+	client := p.newNodeClient(p.Sites[0][0], 1)
+	defer func() { _ = client.Close() }()
+	pipeline := client.Pipeline()
+	for range transactionCount {
+		for _, arguments := range [][]any{{"MULTI"}, {"PUBLISH", firstChannel, 1}, {"PUBLISH", secondChannel, 1}, {"EXEC"}} {
+			pipeline.Do(p.t.Context(), arguments...)
+		}
+	}
+	calls, _ := pipeline.Exec(p.t.Context()) // Each call has its own error.
+	var replies replyCounts
+	for _, call := range calls {
+		if call.Name() == "exec" {
+			replies.addReply(call.Err())
+		}
+	}
+	testutil.RequireNoError(p.t, replies.checkCodes(transactionCount, "OK", "OVERLOADED"))
+	return replies.checkCodes(transactionCount, "OK")
+}
+
+func TestPipelineOfPublicationsInTwoPartitionsGetsNoError(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.setDelayInsideSites(500 * time.Microsecond) // With localDelay, the partitions keep up with the pipeline.
+		time.Sleep(settlingDuration)
+		testutil.RequireNoError(t, p.checkPublicationPipeline("{a}a", "{a}b"))
+		knownissue.ExpectFailure(t, func() error { return p.checkPublicationPipeline("a", "b") })
+	})
+}
