@@ -25,6 +25,10 @@ The longer query interval of 0f74655d was left out, since the tests have no erro
 
 ## What remains
 
+- `carts_give_noquorum_without_fault` still fails, one step later. In one run each on four cores, 05be01f4 gave 37,101 `-NOQUORUM` at 20,000 writes/s, where this code gives only 19,859 `-OVERLOADED`.
+  At 26,000 it gives 2,498 `-NOQUORUM` and 18,051 `-UNKNOWN`, with up to 8,965 suspended proposals. The script never reached that step with 05be01f4.
+  Fix 1 probably turns refusals into unknown outcomes there, since writes of one slot now queue behind a suspended chain that still moves. The next attempt should refuse those with `-OVERLOADED` while the partners send inputs.
+- On real processes `node_failure_refuses_carts_elsewhere` passes, and `mixed_pipeline_gets_noquorum` has 1,401 `-OVERLOADED` of 4,000 and no other error.
 - The last two tests require that only `-OVERLOADED` occurs, and are expected to fail on that. In a failover it comes from the window of 32 pieces on a key that is behind.
 - A pipeline that alternates holds and carts on one key still advances by one pair for each negotiation. A piece could offer behind an unassigned request only if that request got a timestamp between two scheduled pieces.
 - `TestHotCartsOnBusyProcessorsAreOnlyRefused` and `TestShortPausesOfTwoSitesRefuseNoPipelinedScriptElsewhere` are still expected to fail.

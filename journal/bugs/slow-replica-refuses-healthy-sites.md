@@ -14,3 +14,6 @@ Milan, which takes over the starved site's commands, refused 1,556 and 172 comma
 The script's default of three sites still fails, as does any cluster whose other voters are a bare majority. The slow replica must then stay a voter, and the others admit no more than it executes.
 Ignoring its delay would let its backlog grow without bound. Letting it leave would make the next failure an outage until it has caught up. Neither was tried.
 Expected to fail: `TestStarvedReplicaOfThreeRefusesNoCommandElsewhere`.
+
+`TestSlowestSiteCommitsDuringABulkLoadElsewhere` has the same three sites, and fails in seed 15 of 1 to 24. Three commands of the slow site get `-OVERLOADED` in the second after a planned switch,
+which that site learns while it is over a second behind and already sends its clients elsewhere. That coincidence is the only lead; the refusing code was not identified.
