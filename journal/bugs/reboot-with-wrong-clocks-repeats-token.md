@@ -20,8 +20,8 @@ Cost: for one retention after a start, tokens stay longer by the outage. If none
 A slot move had the same mistake: it marked a token as expired by its lower end. From cluster version 2 on it keeps only its source's marks, as `TestSlotMoveAfterRebootWithClocksAheadRepeatsNoToken` shows.
 
 Not covered: a restore still judges tokens by the lower end, and a token from a longer retention than the present one is kept only for the present one.
-`nodesim.TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention` are expected to fail. In each the payment runs twice, and once with right clocks.
 That [includes `TOKEN ... EX`](reboot-with-wrong-clocks-shortens-token-ex.md).
+`nodesim.TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention` are expected to fail. In each the payment runs twice, and once with right clocks.
 
 `TestRebootWithClocksAheadRepeatsNoToken` and `token_clock_test.go` show it.
 
