@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -27,8 +29,16 @@ type Split struct {
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 
+// NewEarlierSurvivorError returns the refusal of a salvage that needs a node without PinSurvivors.
+func NewEarlierSurvivorError(node string) error {
+	return fmt.Errorf("%w: node %s runs an earlier release; start it with this one, or salvage with its binary", ErrInvalid, node)
+}
+
 // PinSurvivors calls DataServer.PinSurvivors.
 func (c Client) PinSurvivors(ctx context.Context) (pinned PinnedSurvivors, err error) {
 	err = c.Call(ctx, http.MethodPost, "/data/survivors", struct{}{}, &pinned)
+	if response, isResponse := errors.AsType[*responseError](err); isResponse && response.status == http.StatusMethodNotAllowed {
+		err = NewEarlierSurvivorError(c.Address) // Release 05be01f4 has only GET at this path.
+	}
 	return pinned, err
 }

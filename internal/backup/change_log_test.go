@@ -49,14 +49,22 @@ func TestBackupWithIncompleteChangeLogIsRefused(t *testing.T) {
 
 func TestRestoreAppliesNotificationSettingToRunningSubscriber(t *testing.T) {
 	runInParallel(t)
-	source := startCluster(t, 1)
+	source, snapshotDirectory := startCluster(t, 1), t.TempDir()
 	source.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "Kh"})
 	follower := startFollowerProcess(source)
 	source.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "K$"})
 	testutil.RequireNoError(t, follower.Process.Signal(syscall.SIGINT))
 	follower.waitForExit(0)
+	source.runExecutable(0, "backup", "--output", snapshotDirectory)
 	testutil.RequireNoError(t, source.Stop())
 
+	for origin, directory := range map[string]string{"snapshot": snapshotDirectory, "change log": follower.directory} {
+		t.Run(origin, func(t *testing.T) { requireRestoredNotifications(t, directory) })
+	}
+}
+
+// requireRestoredNotifications restores directory into a new cluster, and expects a running subscriber to get the event of a SET.
+func requireRestoredNotifications(t *testing.T, directory string) {
 	target := startCluster(t, 1)
 	for range 3 { // The target's revision is then above the backup's.
 		target.runCommands([]any{"CONFIG", "SET", "notify-keyspace-events", "Kg"})
@@ -65,7 +73,7 @@ func TestRestoreAppliesNotificationSettingToRunningSubscriber(t *testing.T) {
 	defer func() { _ = subscriber.Close() }()
 	_, err := subscriber.Receive(t.Context())
 	testutil.RequireNoError(t, err)
-	target.runExecutable(0, "restore", "--input", follower.directory)
+	target.runExecutable(0, "restore", "--input", directory)
 	target.runCommands([]any{"SET", "seat", "sold"})
 	if _, err := subscriber.ReceiveTimeout(t.Context(), 10*time.Second); err != nil {
 		t.Fatalf("the subscriber got no event of the restored setting: %v", err)

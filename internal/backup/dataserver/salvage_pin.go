@@ -55,7 +55,7 @@ func (s *Server) pinAndCompare(ctx context.Context, pinned *admin.PinnedSurvivor
 			continue
 		}
 		if nodes[survivor.Partition] = survivor.Node; survivor.Extent.Complete.Epoch == 0 {
-			return fmt.Errorf("%w: node %s runs an earlier release; start it with this one, or salvage with its binary", admin.ErrInvalid, survivor.Node)
+			return admin.NewEarlierSurvivorError(survivor.Node)
 		}
 	}
 	ids := slices.Sorted(maps.Keys(nodes))
