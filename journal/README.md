@@ -78,6 +78,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Changing the nodes of a running cluster](design/membership.md)
 - [The memory-resident row table](design/memory-table.md)
 - [Message cadence](design/message-cadence.md)
+- [All features and faults in one simulation](design/mixed-load-simulation.md)
 - [Monitoring without slowing the event loop or the cluster](design/monitoring.md)
 - [Moving slots between partitions](design/moving-slots.md)
 - [Mutation checks and bounded exploration](design/mutation-checks.md)
@@ -159,9 +160,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Replication and storage at 05be01f4](reviews/core-at-05be01f4.md)
 - [What the fixes after 05be01f4 cost together](reviews/cost-of-the-fixes-after-05be01f4.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
+- [Review of the fixes of deadlines and clocks](reviews/deadlines-and-clocks.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
+- [Review of the fixes in execution and storage](reviews/execution-and-storage-fixes.md)
 - [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
 - [Review of the seal conditions and the varying request timeout](reviews/failover-and-request-timeout.md)
 - [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
@@ -176,6 +179,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
+- [Raised bounds and weak tests](reviews/raised-bounds.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
@@ -220,9 +224,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
 - [A log write without direct I/O blocks the fibers](bugs/buffered-log-write-blocks-fibers.md)
 - [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
+- [Scripts of a long burst share results of TIME](bugs/burst-of-scripts-shares-time.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
 - [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
 - [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
+- [Carts get -NOQUORUM although every partition has a majority](bugs/carts-get-noquorum-with-a-majority.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
@@ -326,6 +332,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
 - [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
 - [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
+- [`KEYS` and `DBSIZE` showed half of a transaction](bugs/keys-shows-half-of-transaction.md)
 - [A restarted replica reported a lag of 146 years](bugs/lag-of-146-years.md)
 - [A repeated large `EXISTS` panics the node](bugs/large-read-panics.md)
 - [Nodes of a large site named different masters](bugs/large-site-keeps-old-topology.md)
@@ -377,21 +384,25 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A write committed after a restricted user's RESOLVE had replied "aborted"](bugs/partial-abort.md)
 - [Partial requests exceeded a small node's memory](bugs/partial-requests-exceed-memory.md)
 - [A partly connected site runs out of memory](bugs/partly-connected-site-runs-out-of-memory.md)
+- [A partner's outage spreads to unrelated keys](bugs/partner-outage-spreads.md)
 - [Parts of the listed libraries fail](bugs/parts-of-libraries-fail.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
 - [A pipelined `EXEC` runs behind a failed `WATCH`](bugs/pipelined-exec-ignores-failed-watch.md)
+- [Pipelined transactions that only publish are refused](bugs/pipelined-publications-are-refused.md)
 - [A connection's reads went backwards, or missed its earlier write](bugs/pipelined-reads-out-of-order.md)
 - [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
 - [The processor count ignores a resize](bugs/processor-count-ignores-resize.md)
 - [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
+- [A read-only transaction across partitions is not local](bugs/read-only-transaction-is-not-local.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
 - [An MGET across partitions was no snapshot](bugs/reads-across-partitions-were-no-snapshot.md)
 - [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
 - [A snapshot's receiver loses its log when it becomes ready](bugs/ready-receiver-loses-its-log.md)
 - [A reboot with wrong clocks repeated a token, and ended a cart's hold](bugs/reboot-with-wrong-clocks-repeats-token.md)
+- [A reboot with wrong clocks shortens `TOKEN ... EX` to the retention](bugs/reboot-with-wrong-clocks-shortens-token-ex.md)
 - [A rebooted majority refuses writes, and a wrong `trust-disk` loses them](bugs/rebooted-majority-refuses-writes.md)
 - [`redis-cli --cluster info` reported 499 keys of 300](bugs/redis-cli-miscounts-keys.md)
 - [At shard addresses, redis-py reordered a pipeline with `ONCE token MSETEX`](bugs/redis-py-reorders-once-msetex.md)
@@ -409,6 +420,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A removed user kept a stream, and access to a node that opened its stores](bugs/removed-user-keeps-open-access.md)
 - [A repaired node installs one snapshot after another](bugs/repair-repeats-snapshots.md)
 - [A right clock was corrected backwards after a suspend](bugs/repaired-clock-is-corrected-after-suspend.md)
+- [A repeat replaced the record of its committed transaction](bugs/repeat-aborts-committed-token.md)
 - [One connection's repeated `MGET` made its node refuse other clients' writes](bugs/repeated-mget-stalls-node.md)
 - [A replaced machine displaced a successor with the same peer address](bugs/replaced-machine-shares-peer-address.md)
 - [A replaced machine displaced a later node of its name](bugs/replaced-node-displaces-successor.md)
@@ -423,6 +435,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A restore kept the tokens of writes that the backup lacks](bugs/restore-keeps-tokens-of-absent-writes.md)
 - [A restored copy of a log counts as verified](bugs/restored-log-counts-as-verified.md)
 - [A restored runtime directory hid an old disk](bugs/restored-runtime-directory.md)
+- [A user with key patterns can abort another user's write](bugs/restricted-user-aborts-foreign-write.md)
 - [A user with key patterns could use any channel](bugs/restricted-user-accesses-any-channel.md)
 - [A resumed import exited 0 without some keys](bugs/resumed-import-omits-keys.md)
 - [A resumed import repeated the refund of another import](bugs/resumed-import-repeats-refund.md)
@@ -447,6 +460,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Gigabytes of long values exceed a small node's memory](bugs/scan-of-long-values-exceeds-memory.md)
 - [`scheme set` skipped a partition that was being added](bugs/scheme-set-skips-new-partition.md)
 - [A script that reaches a command's limit keeps its earlier writes](bugs/script-above-size-limit-is-half-applied.md)
+- [A script's own error counted as a refusal](bugs/script-error-counts-as-refusal.md)
 - [A script's reply is taken for the node's own](bugs/script-reply-becomes-refusal.md)
 - [A seal committed the outdated stamp of a frozen node](bugs/seal-commits-outdated-stamp.md)
 - [A seal that contradicts every site names no cause](bugs/seal-contradicts-every-site.md)
@@ -463,10 +477,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One site's slow inbound links give `-UNKNOWN` at the other sites](bugs/slow-inbound-links-stall-other-sites.md)
 - [One slow link delayed the holds of a bare majority](bugs/slow-link-delays-holds-of-bare-majority.md)
 - [Slow name lookups stopped every call between nodes](bugs/slow-name-lookup-stops-calls.md)
+- [One slow replica gets every site's commands refused](bugs/slow-replica-refuses-healthy-sites.md)
 - [A site with heavy jitter stopped the other two](bugs/slow-site-freezes-the-others.md)
+- [Syncs of about 240 ms give -UNKNOWN for as long as they last](bugs/slow-syncs-are-measured-short.md)
 - [A small idle node refuses half of a bulk load](bugs/small-node-refuses-bulk-load.md)
 - [The filters of short rows exceeded `cache_bytes`](bugs/small-rows-exceed-cache.md)
 - [Pipelines of small `STALEGET`s got `-OVERLOADED`](bugs/small-stale-reads-are-refused.md)
+- [A node never catches up beside small writes to long values](bugs/small-writes-to-long-values-block-repair.md)
 - [A snapshot replaced a contradicting history](bugs/snapshot-replaces-contradicting-history.md)
 - [The recipe said "sold out" while seats were left](bugs/sold-out-with-seats-left.md)
 - [A staged snapshot keeps a removed replica's store locked](bugs/staged-snapshot-locks-store.md)
@@ -479,13 +496,18 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)
 - [A stalling replica kept serving under `auto`](bugs/stalling-replica-keeps-serving.md)
 - [A node rewrote its whole store without end](bugs/starved-manual-compaction.md)
+- [The state of every bug known at 05be01f4, and of later finds](bugs/states.md)
 - [`status` exited 0 while a replica was halted](bugs/status-hides-halted-replica.md)
+- [`status` succeeded although replicas differed, and called lost disks "catching up"](bugs/status-misreports-replicas.md)
 - [`status` and the log named a site that had been replaced](bugs/status-names-replaced-site.md)
 - [The status page is untrue during some faults](bugs/status-page-is-untrue.md)
 - [A client that reads slowly is reset](bugs/steady-reader-is-reset.md)
 - [`XADD` refuses an entry of exactly 1 MiB](bugs/stream-entry-at-its-limit-is-refused.md)
 - [A subscriber's patterns stall publishers](bugs/subscriber-patterns-stall-publishers.md)
+- [A script's check of a subscription made old and new replicas differ](bugs/subscription-check-in-script-split-replicas.md)
 - [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
+- [A suspended piece waits for itself after a snapshot](bugs/suspended-piece-waits-for-itself.md)
+- [The systemd unit disabled local reads](bugs/systemd-unit-disables-local-reads.md)
 - [Concurrent takeovers of one hold timed out](bugs/takeovers-of-a-hold-time-out.md)
 - [The in-memory test disk deadlocks in `Clone`](bugs/test-disk-deadlocks-in-clone.md)
 - [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
