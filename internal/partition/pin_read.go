@@ -9,7 +9,8 @@ import (
 )
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
-func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, payload []byte) router.Reply {
+// It omits the keys that had expired at expiryTime.
+func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, payload []byte) router.Reply {
 	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
 		return router.ReplyRestoring
 	}
@@ -23,5 +24,6 @@ func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, payload []byte
 	if err := p.callOnLoop(ctx, func() error { now = p.interval; return nil }); err != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
+	now.Earliest = min(now.Earliest, expiryTime)
 	return p.scanSnapshot(ctx, pin.Snapshot, now, payload)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -68,7 +67,9 @@ func mapPartitions[Result any](ids []placement.PartitionID, query func(placement
 func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions) (pinned admin.PinnedCut, err error) {
 	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
 	lead := s.Calls.GetDialTimeout()
-	positions, _, err := s.choosePositions(ctx, ids, lead, nil)
+	positions, err := choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
+		return rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
+	})
 	if err != nil {
 		return pinned, err
 	}
@@ -89,32 +90,22 @@ func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.P
 	return pinned, err
 }
 
-// choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead,
-// and the nodes that they are from. It does not call the replicas that this site has of interruptedIDs.
-func (s *Server) choosePositions(
-	ctx context.Context, ids []placement.PartitionID, lead time.Duration, interruptedIDs []placement.PartitionID,
-) (cut.Positions, map[placement.PartitionID]config.NodeID, error) {
+// choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead.
+// callReplica returns the result of findPosition at a replica of a partition.
+func choosePositions(ids []placement.PartitionID, lead time.Duration, callReplica func(placement.PartitionID) (order.Position, error)) (cut.Positions, error) {
 	type sample struct {
 		order.Position
 		receiveTime time.Time
-		node        config.NodeID
 	}
 	samples, err := mapPartitions(ids, func(id placement.PartitionID) (sample, error) {
-		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (sample, error) {
-			if cluster := s.Views.GetCluster(); cluster.GetSite(target) == cluster.GetSite(s.Self) && slices.Contains(interruptedIDs, id) {
-				return sample{}, view.ErrNotServing
-			}
-			defer partition.GetProgressCallback(ctx)()
-			position, err := rpc.CallNode[order.Position](ctx, s.Calls, target, methodFindPosition, id)
-			return sample{position, time.Now(), target}, err
-		})
+		position, err := callReplica(id)
+		return sample{position, time.Now()}, err
 	})
-	positions, nodes := cut.Positions{}, map[placement.PartitionID]config.NodeID{}
+	positions := cut.Positions{}
 	for id, sampled := range samples {
-		nodes[id] = sampled.node
 		positions[id] = order.Position{Epoch: sampled.Epoch, Timestamp: sampled.Timestamp.Add(time.Since(sampled.receiveTime) + lead)}
 	}
-	return positions, nodes, err
+	return positions, err
 }
 
 func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (order.Position, error) {

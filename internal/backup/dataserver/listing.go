@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,7 +14,9 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/rpc"
@@ -23,6 +26,7 @@ import (
 // A listing, which is a KEYS or DBSIZE of several partitions, reads a cut (rule X18) that only one replica of each pins.
 
 const (
+	methodStartListing   rpc.Method = "start-listing"
 	methodPinListing     rpc.Method = "pin-listing"
 	methodListPinnedKeys rpc.Method = "list-pinned-keys"
 	// firstListingLead is the time for a call to reach a replica of this site. It grows with each failed attempt.
@@ -34,19 +38,30 @@ type listingCut struct {
 	cut.Cut
 	id    admin.CutID
 	nodes map[placement.PartitionID]config.NodeID
+	// expiryTime judges the keys' deadlines. It precedes the cut, which lacks the later renewals.
+	expiryTime order.Timestamp
+}
+
+type listingStart struct {
+	Position order.Position `json:"position"`
+	// Earliest is the lower end of the replica's interval before its barrier.
+	Earliest order.Timestamp `json:"earliest"`
 }
 
 type pinnedListing struct {
-	Snapshot admin.CutSnapshot `json:"snapshot"`
-	Payload  []byte            `json:"payload"`
-	Timeout  time.Duration     `json:"timeout"`
+	Snapshot   admin.CutSnapshot `json:"snapshot"`
+	Payload    []byte            `json:"payload"`
+	Timeout    time.Duration     `json:"timeout"`
+	ExpiryTime order.Timestamp   `json:"expiry_time"`
 }
 
 // pinListingCut returns a cut with every write that was acknowledged before the call. The caller must release it.
 func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 	for lead, align := firstListingLead, cut.AlignNearTimestamps; ; lead, align = min(3*lead, s.Calls.GetDialTimeout()), cut.AlignTimestamps {
 		isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
-		positions, nodes, err := s.choosePositions(ctx, ids, lead, s.Router.ListInterruptedPartitions())
+		nodes := map[placement.PartitionID]config.NodeID{}
+		pinned := &listingCut{id: admin.CutID(rand.Uint64()), nodes: nodes, expiryTime: math.MaxInt64}
+		positions, err := s.chooseListingPositions(ctx, ids, lead, pinned)
 		if err != nil {
 			return nil, err
 		}
@@ -55,7 +70,6 @@ func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 			positions[id] = position
 		}
 		positions = align(positions)
-		pinned := &listingCut{id: admin.CutID(rand.Uint64()), nodes: nodes}
 		snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
 			return rpc.CallNode[cut.Snapshot](ctx, s.Calls, nodes[id], methodPinListing, admin.CutSnapshot{ID: pinned.id, Partition: id, Position: positions[id]})
 		})
@@ -67,6 +81,36 @@ func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 		go s.releaseListingCut(pinned)
 		s.Logger.Debug("choosing another cut for KEYS or DBSIZE", "cause", err)
 	}
+}
+
+// chooseListingPositions is choosePositions that skips this site's interrupted replicas. It sets the nodes and the expiryTime of pinned.
+func (s *Server) chooseListingPositions(ctx context.Context, ids []placement.PartitionID, lead time.Duration, pinned *listingCut) (cut.Positions, error) {
+	var mutex sync.Mutex
+	interruptedIDs := s.Router.ListInterruptedPartitions()
+	return choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
+		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (order.Position, error) {
+			if cluster := s.Views.GetCluster(); cluster.GetSite(target) == cluster.GetSite(s.Self) && slices.Contains(interruptedIDs, id) {
+				return order.Position{}, view.ErrNotServing
+			}
+			start, err := rpc.CallNode[listingStart](ctx, s.Calls, target, methodStartListing, id)
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				pinned.nodes[id], pinned.expiryTime = target, min(pinned.expiryTime, start.Earliest)
+			}
+			return start.Position, err
+		})
+	})
+}
+
+func (s *Server) startListing(ctx context.Context, id placement.PartitionID) (start listingStart, err error) {
+	if _, err = s.findServingReplica(id); err != nil {
+		return start, err
+	}
+	if start.Earliest, err = s.Monitor.WaitForLowerEnd(ctx); err == nil {
+		start.Position, err = s.findPosition(ctx, id)
+	}
+	return start, err
 }
 
 // estimateCallDelay returns the wide-area time from the start of a call to its handler, and from a handler to its result.
@@ -101,7 +145,7 @@ func (s *Server) readListing(ctx context.Context, pinned *listingCut, operation 
 	for index, part := range parts {
 		calls.Go(func() {
 			name := admin.CutSnapshot{ID: pinned.id, Partition: part.Partition, Position: pinned.Positions[part.Partition]}
-			request := pinnedListing{name, part.Payload, time.Until(operation.Deadline)}
+			request := pinnedListing{name, part.Payload, time.Until(operation.Deadline), pinned.expiryTime}
 			var err error
 			if replies[index], err = rpc.CallNode[[]byte](ctx, s.Calls, pinned.nodes[part.Partition], methodListPinnedKeys, request); err != nil {
 				replies[index] = router.ReplyNoQuorum.Data
@@ -123,7 +167,7 @@ func (s *Server) listPinnedKeys(ctx context.Context, request pinnedListing) (rep
 		return nil, admin.ErrCutLost
 	}
 	err = local.UsePin(partition.PinID(request.Snapshot.ID), request.Snapshot.Position, func(pin *partition.Pin) error {
-		reply = local.ListPinnedKeys(ctx, pin, request.Payload).Data
+		reply = local.ListPinnedKeys(ctx, pin, request.ExpiryTime, request.Payload).Data
 		return nil
 	})
 	return reply, err

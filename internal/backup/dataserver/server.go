@@ -66,6 +66,7 @@ func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodFindSplits, s.findSplits)
 	rpc.AddMethod(s.Calls, methodFindPosition, s.findPosition)
 	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
+	rpc.AddMethod(s.Calls, methodStartListing, s.startListing)
 	rpc.AddMethod(s.Calls, methodPinListing, s.pinListing)
 	rpc.AddMethod(s.Calls, methodListPinnedKeys, s.listPinnedKeys)
 	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)
