@@ -6,12 +6,18 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // maxListingCutCount bounds the cuts that a node takes at once. The listings that wait meanwhile share the next one.
 const maxListingCutCount = 2
+
+// maxListingCallCount bounds the concurrent calls, each with a stream, that read different payloads from one cut.
+// All cuts together then take at most half of the 512 streams of a node with 8,192 descriptors.
+const maxListingCallCount = 128
 
 type queuedListing struct {
 	operation command.Operation
@@ -63,17 +69,32 @@ func (s *Server) answerListings(batch []queuedListing) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	pinned, err := s.pinListingCut(ctx)
-	if err == nil {
-		defer func() { go s.releaseListingCut(pinned) }()
+	if err != nil {
+		for _, listing := range batch {
+			listing.sendReply(router.ReplyNoQuorum.Data)
+		}
+		return
 	}
-	replies := map[string][]byte{}
+	var readers errgroup.Group
+	readers.SetLimit(max(1, maxListingCallCount/len(pinned.nodes)))
+	listingsByPayload := map[string][]queuedListing{}
 	for _, listing := range batch {
 		payload := string(listing.operation.Payload)
-		if err != nil {
-			replies[payload] = router.ReplyNoQuorum.Data
-		} else if replies[payload] == nil {
-			replies[payload] = s.readListing(ctx, pinned, listing.operation)
-		}
-		listing.sendReply(replies[payload])
+		listingsByPayload[payload] = append(listingsByPayload[payload], listing)
 	}
+	for _, listing := range batch { // The order of arrival serves the earliest deadlines first.
+		listings := listingsByPayload[string(listing.operation.Payload)]
+		if delete(listingsByPayload, string(listing.operation.Payload)); len(listings) == 0 {
+			continue
+		}
+		readers.Go(func() error {
+			reply := s.readListing(ctx, pinned, listing.operation)
+			for _, identical := range listings {
+				identical.sendReply(reply)
+			}
+			return nil
+		})
+	}
+	_ = readers.Wait() // No reader returns an error.
+	go s.releaseListingCut(pinned)
 }

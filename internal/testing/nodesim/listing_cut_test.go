@@ -54,3 +54,25 @@ func TestKeyCountReadsAnotherSiteWhileANodeIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestConcurrentPatternsAreAnsweredWhileANodeIsDown(t *testing.T) {
+	runOnEquidistantSites(t, 100*time.Millisecond, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		p.Sites[2][1].SetPaused(true)
+		defer p.Sites[2][1].SetPaused(false)
+		time.Sleep(3 * time.Second)
+		var running sync.WaitGroup
+		for index := range 40 {
+			running.Go(func() {
+				pattern, expectedCount := fmt.Sprint("absent", index, "*"), 0
+				if index%2 == 0 {
+					pattern, expectedCount = strings.Repeat("*", 1+index), 2
+				}
+				if reply := p.runCommand(p.Sites[2][0], "KEYS", pattern); !strings.HasPrefix(reply, "[") || strings.Count(reply, "{") != expectedCount {
+					t.Errorf("KEYS %s replies %q, expected %d keys", pattern, reply, expectedCount)
+				}
+			})
+		}
+		running.Wait()
+	})
+}

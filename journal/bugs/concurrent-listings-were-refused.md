@@ -1,0 +1,17 @@
+# Concurrent `KEYS` got `-NOQUORUM` while one node was down
+
+A model that reviewed the [cut of `KEYS` and `DBSIZE`](keys-shows-half-of-transaction.md) found it. That fix, commit 833b72ad, caused it, and no release has it.
+
+Three sites had two nodes each, and a proxy gave the peer addresses a round trip of 100 ms. With one node down, 40 clients of its site each sent a `KEYS` with a pattern of their own.
+33 got `-NOQUORUM` after 3.1 s. On 05be01f4 all were answered within 0.4 s.
+
+## Cause
+
+The commands that share a cut read their patterns one after another, each by a call to another site. `onetrip local` hides that, because its injected delay does not apply to calls.
+
+## Fix
+
+They read concurrently, with up to 128 calls for each cut. That is 64 patterns at once with two partitions, and 8 with 16.
+Further patterns wait for those calls, so a larger burst can still be refused while a node of the site is down. One call for all patterns would need replies beyond a call's 16 MiB.
+
+Test: `nodesim.TestConcurrentPatternsAreAnsweredWhileANodeIsDown`, in which 33 of 40 commands failed before the fix.
