@@ -15,3 +15,10 @@ They read concurrently, with up to 128 calls for each cut. That is 64 patterns a
 Further patterns wait for those calls, so a larger burst can still be refused while a node of the site is down. One call for all patterns would need replies beyond a call's 16 MiB.
 
 Test: `nodesim.TestConcurrentPatternsAreAnsweredWhileANodeIsDown`, in which 33 of 40 commands failed before the fix.
+
+## A second cause: the choice of the site
+
+The calls went to the next site of the configuration. With that one 280 ms away and another 60 ms, every `DBSIZE` at the node's site got `-NOQUORUM` in the simulator.
+On real processes, whose calls have no injected delay, it took 2.2 s at 380 ms, and 0.7 s with the distances exchanged. A listing now tries the nearest site first.
+
+Test: `nodesim.TestKeyCountReadsTheNearestSiteWhileANodeIsDown`.

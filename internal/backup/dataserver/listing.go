@@ -88,7 +88,7 @@ func (s *Server) chooseListingPositions(ctx context.Context, ids []placement.Par
 	var mutex sync.Mutex
 	interruptedIDs := s.Router.ListInterruptedPartitions()
 	return choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
-		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (order.Position, error) {
+		return rpc.TryNearestReplicas(s.Calls, id, func(target config.NodeID) (order.Position, error) {
 			if cluster := s.Views.GetCluster(); cluster.GetSite(target) == cluster.GetSite(s.Self) && slices.Contains(interruptedIDs, id) {
 				return order.Position{}, view.ErrNotServing
 			}

@@ -76,3 +76,19 @@ func TestConcurrentPatternsAreAnsweredWhileANodeIsDown(t *testing.T) {
 		running.Wait()
 	})
 }
+
+// Site 0 follows site 2 in the cyclic order of the sites, and site 1 is nearer.
+func TestKeyCountReadsTheNearestSiteWhileANodeIsDown(t *testing.T) {
+	const short, long = 60 * time.Millisecond, 280 * time.Millisecond
+	runOnThreeSites(t, [][]time.Duration{{0, long, long}, {long, 0, short}, {long, short, 0}}, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		p.Sites[2][1].SetPaused(true)
+		defer p.Sites[2][1].SetPaused(false)
+		time.Sleep(5 * time.Second)
+		for range 5 {
+			if reply := p.runCommand(p.Sites[2][0], "DBSIZE"); reply != "2" {
+				t.Errorf("DBSIZE replies %q, expected 2", reply)
+			}
+		}
+	})
+}

@@ -21,11 +21,16 @@ import (
 
 // runOnEquidistantSites runs body for each seed, on a ready cluster of three sites and two partitions.
 func runOnEquidistantSites(t *testing.T, roundTrip time.Duration, body func(*testing.T, procedure)) {
+	runOnThreeSites(t, [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}, body)
+}
+
+// runOnThreeSites is runOnEquidistantSites with a site-by-site matrix of round trips.
+func runOnThreeSites(t *testing.T, roundTrips [][]time.Duration, body func(*testing.T, procedure)) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		fiber.SetSimulator(getCurrentThread)
 		t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must not end before its last timeouts.
 		load := keepFirstSites(newBookingLoad(t, time.Minute), 3)
-		load.Topology.RoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
+		load.Topology.RoundTrips = roundTrips
 		c := newCluster(Scenario{Seed: seed, Workload: load, NodesPerSite: 2, Log: t.Output()}, func(err error) { t.Error(err) })
 		defer c.killAll()
 		testutil.RequireNoError(t, c.bootstrapCluster(t.Context()))
