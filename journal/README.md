@@ -149,6 +149,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Reviews and independent checks
 
+- [Review of the fixes of access control, diagnostics and listings](reviews/access-and-diagnostics-fixes.md)
 - [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
@@ -176,6 +177,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of local reads](reviews/local-reads.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
+- [Review of the fixes of salvage, change logs, import and disk proofs](reviews/operator-tool-fixes.md)
 - [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
@@ -241,6 +243,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Two different commands shared a token's reply](bugs/commands-share-token-reply.md)
 - [Concurrent calls share one random result or one TIME](bugs/concurrent-calls-share-results.md)
 - [Two exports that appended to one file lost lines](bugs/concurrent-exports-lose-lines.md)
+- [Concurrent `KEYS` got `-NOQUORUM` while one node was down](bugs/concurrent-listings-were-refused.md)
 - [Concurrent `scheme set` commands did not return](bugs/concurrent-scheme-sets-do-not-return.md)
 - [Wrong deadlines while the sites disagreed on the time](bugs/conditional-expire-in-open-interval.md)
 - [`CONFIG GET` with a long pattern blocked a node](bugs/config-get-blocks-node.md)
@@ -331,6 +334,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
 - [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
+- [`KEYS` omitted a key that was renewed in time](bugs/keys-omits-renewed-key.md)
 - [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
 - [`KEYS` and `DBSIZE` showed half of a transaction](bugs/keys-shows-half-of-transaction.md)
 - [A restarted replica reported a lag of 146 years](bugs/lag-of-146-years.md)
@@ -454,6 +458,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A salvage still passed two kinds of partial restore](bugs/salvage-misses-unfinished-restore.md)
 - [A salvage passed a half-restored cluster as complete](bugs/salvage-of-unfinished-restore.md)
 - [A salvage printed a time that was wrong by an hour](bugs/salvage-prints-wrong-time.md)
+- [A salvage retried a node of the earlier release for a minute](bugs/salvage-retries-earlier-release.md)
 - [A salvage skipped a survivor that was opening its data](bugs/salvage-skips-opening-survivor.md)
 - [A salvage takes an unfinished restore from a store whose log is damaged](bugs/salvage-without-slot-zero.md)
 - [Refunds that saturate a counter depend on the order of removal](bugs/saturating-refunds-depend-on-order.md)

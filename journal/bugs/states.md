@@ -7,7 +7,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | --- | --- | --- | --- |
 | L1 | Fixed | [writes-overtake-copied-pages](writes-overtake-copied-pages.md) |  |
 | L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md) | Both scripts pass. The mixed load still shows it after a whole partition has paused |
-| L3 | Fixed | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) |  |
+| L3 | Fixed | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | It still shows if 05be01f4 runs on either directory |
 | L4 | Partly | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | The last writes of an intact partition that crashed behind a piece |
 | L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | Both scripts pass. Longer retentions, and a restore |
 | L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token |
@@ -62,7 +62,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | T1 | Open |  | Not run |
 | T2 | Partly | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries of 35ea74a4 |
 | T3 | Fixed | [raised-bounds](../reviews/raised-bounds.md) | The bounds were confirmed by reading |
-| T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | Three known issues have no test |
+| T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | Five known issues have no test |
 | T5 | Partly | [raised-bounds](../reviews/raised-bounds.md) | The test of 90ac1cdd, and `TestSiteReturnsAtPeakWithoutAffectingOtherSites` |
 
 ## Later finds
@@ -85,6 +85,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a repeat replaced its committed token | Fixed † | [repeat-aborts-committed-token](repeat-aborts-committed-token.md) |
 | Regression: a script's check of a subscription split the replicas | Fixed | [subscription-check-in-script-split-replicas](subscription-check-in-script-split-replicas.md) |
 | Regression: an expired key got `MGET` refused | Fixed † | [tombstone-made-reads-transactions](tombstone-made-reads-transactions.md) |
+| Regression: a salvage retried an earlier release for a minute | Fixed | [salvage-retries-earlier-release](salvage-retries-earlier-release.md) |
+| Regression: concurrent listings were refused, and read a distant site | Fixed | [concurrent-listings-were-refused](concurrent-listings-were-refused.md) |
 | An `-UNKNOWN` write follows a later command after pauses | Open | [mixed-load-simulation](../design/mixed-load-simulation.md) |
 | valkey-glide loses a `WATCH` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
 | node-redis's prefix disables a `CHECK` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
@@ -98,3 +100,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: listings stall a shared connection | Open; the fix stays, since the old bug was a wrong answer | [listings-stall-shared-connection](listings-stall-shared-connection.md) |
 | Regression: pipelined publications are refused | Open; likewise | [pipelined-publications-are-refused](pipelined-publications-are-refused.md) |
 | Regression: a read waits for a far site | Open, without a test; likewise | [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) |
+| Regression: listings are refused while a node is down, far from the nearest site | Open; likewise | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) |

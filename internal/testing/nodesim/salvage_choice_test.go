@@ -14,7 +14,7 @@ import (
 func TestSalvagePrefersReplicaWithoutSuspendedProposals(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
-		p.stopSite(2)
+		p.stopLastSite()
 		p.incrementCounters(p.Sites[0][0], 1)
 		time.Sleep(2 * storeFlushDuration) // The replicas drop the inputs of finished pieces from memory.
 		restartEmpty(p.Sites[0][1], p.Sites[1][1])

@@ -61,7 +61,8 @@ func (p procedure) restoreCounters(directory string) (counts [2]int) {
 	return counts
 }
 
-func (p procedure) stopSite(site int) {
+func (p procedure) stopLastSite() {
+	site := len(p.Sites) - 1
 	for _, m := range p.Sites[site] {
 		m.Kill()
 	}
@@ -73,7 +74,7 @@ func (p procedure) stopSite(site int) {
 func TestSalvageRefusesSplitTransactionsAndNamesTheirKeys(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
-		p.stopSite(2)
+		p.stopLastSite()
 		p.incrementCounters(p.Sites[0][0], 3)
 		p.waitForReply(p.Sites[0][0], "4", "INCR", counterKeys[0])
 		time.Sleep(2 * storeFlushDuration) // The replicas drop the inputs of finished pieces from memory.
@@ -106,7 +107,7 @@ func (p procedure) crashAndWipeSecondPartition() {
 func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
-		p.stopSite(2)
+		p.stopLastSite()
 		startTime := time.Now()
 		replyTimes := p.incrementCounters(p.Sites[0][0], 20)
 		p.crashAndWipeSecondPartition()
@@ -125,7 +126,7 @@ func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		const transactionCount, expectedCount = 20, 21
 		time.Sleep(storeFlushDuration)
-		p.stopSite(2)
+		p.stopLastSite()
 		p.incrementCounters(p.Sites[0][0], transactionCount)
 		p.requireFirstReply(p.Sites[0][0], strconv.Itoa(expectedCount), "INCR", counterKeys[0])
 		p.crashAndWipeSecondPartition()
