@@ -65,11 +65,13 @@ func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 		if err != nil {
 			return nil, err
 		}
-		for id, position := range positions {
-			position.Timestamp = position.Timestamp.Add(s.estimateCallDelay(nodes[id]))
-			positions[id] = position
+		var delay time.Duration // It is common to all positions, or align would take it for a difference between clocks.
+		for _, node := range nodes {
+			delay = max(delay, s.estimateCallDelay(node))
 		}
-		positions = align(positions)
+		for id, position := range align(positions) {
+			positions[id] = order.Position{Epoch: position.Epoch, Timestamp: position.Timestamp.Add(delay)}
+		}
 		snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
 			return rpc.CallNode[cut.Snapshot](ctx, s.Calls, nodes[id], methodPinListing, admin.CutSnapshot{ID: pinned.id, Partition: id, Position: positions[id]})
 		})

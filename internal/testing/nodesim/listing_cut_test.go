@@ -92,3 +92,29 @@ func TestKeyCountReadsTheNearestSiteWhileANodeIsDown(t *testing.T) {
 		}
 	})
 }
+
+// A second attempt at the cut would exceed the deadline.
+func TestKeyCountReadsAnotherSiteBesideTransactions(t *testing.T) {
+	runOnEquidistantSites(t, 170*time.Millisecond, func(t *testing.T, p procedure) {
+		const duration = 6 * time.Second
+		p.waitForReply(p.Sites[0][0], "OK", "SET", "{a}", "cart")
+		p.Sites[2][1].SetPaused(true)
+		defer p.Sites[2][1].SetPaused(false)
+		time.Sleep(3 * time.Second)
+		var running sync.WaitGroup
+		defer running.Wait()
+		start := time.Now()
+		running.Go(func() {
+			for source, destination := "{a}", "{b}"; time.Since(start) < duration; source, destination = destination, source {
+				if reply := p.runCommand(p.Sites[0][0], "RENAME", source, destination); reply != "OK" {
+					t.Errorf("RENAME replies %q, expected OK", reply)
+				}
+			}
+		})
+		for time.Since(start) < duration/2 {
+			if reply := p.runCommand(p.Sites[2][0], "DBSIZE"); reply != "1" {
+				t.Errorf("DBSIZE replies %q, expected 1", reply)
+			}
+		}
+	})
+}
