@@ -37,7 +37,7 @@ func TestPieceWithALongLeadMakesNoOtherPieceLate(t *testing.T) {
 	const shortLead, longLead = 40 * time.Millisecond, 320 * time.Millisecond
 	for _, isShortLeadFirst := range []bool{true, false} {
 		a, _, _ := startNodes(t, buildTestPlan(false))
-		long, short, expiring := a.submitPiece(1, time.Second), a.submitPiece(2, time.Second), a.submitPiece(3, longLead/2)
+		long, short, expiring := a.submitPiece(1, time.Second), a.submitPiece(2, time.Second), a.submitPiece(3, deadlineMargin+longLead/2)
 		if !isShortLeadFirst {
 			a.offerRetryLane(long, 0, longLead)
 		}
