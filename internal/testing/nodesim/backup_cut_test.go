@@ -236,6 +236,14 @@ func TestBackupCutDoesNotWaitForTheClockOfAnotherPartition(t *testing.T) {
 
 // The transaction steps the clock of the first partition past its position, and commits below that of the second.
 func TestBackupCutIsRepeatedIfAClockStepSplitsATransaction(t *testing.T) {
+	for _, milliseconds := range []int{0, 20, 50, 100, 150, 200, 250, 300, 400, 500, 700, 1000} {
+		delay := time.Duration(milliseconds) * time.Millisecond
+		t.Run(delay.String(), func(t *testing.T) { checkCutDuringClockStep(t, delay) })
+	}
+}
+
+// checkCutDuringClockStep requests a cut delay after the start of the transaction.
+func checkCutDuringClockStep(t *testing.T, delay time.Duration) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		m := p.Sites[0][0]
 		p.restartSecondPartition(time.Hour)
@@ -245,7 +253,7 @@ func TestBackupCutIsRepeatedIfAClockStepSplitsATransaction(t *testing.T) {
 		var values map[string]any
 		var reader errgroup.Group
 		reader.Go(func() (err error) {
-			time.Sleep(200 * time.Millisecond)
+			time.Sleep(delay)
 			values, err = readNewCut(t.Context(), m)
 			return err
 		})
