@@ -173,6 +173,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
+- [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
@@ -349,6 +350,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Libraries reorder bare commands, or run them unguarded](bugs/libraries-reorder-or-unguard-bare-commands.md)
 - [Default scripts of queue libraries exceed the limits](bugs/library-scripts-exceed-limits.md)
 - [A write's duplicate got another result than its first attempt](bugs/limit-error-leaves-token-open.md)
+- [Listings were refused at a site with a node down](bugs/listing-cut-takes-two-attempts.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
 - [A deadline on a key of about 4 KiB halts the replicas](bugs/long-key-deadline-halts-replicas.md)

@@ -87,6 +87,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: an expired key got `MGET` refused | Fixed † | [tombstone-made-reads-transactions](tombstone-made-reads-transactions.md) |
 | Regression: a salvage retried an earlier release for a minute | Fixed | [salvage-retries-earlier-release](salvage-retries-earlier-release.md) |
 | Regression: concurrent listings were refused, and read a distant site | Fixed | [concurrent-listings-were-refused](concurrent-listings-were-refused.md) |
+| Regression: `KEYS` omitted a renewed key while a node was down | Fixed | [keys-omits-renewed-key](keys-omits-renewed-key.md) |
+| Regression: every `DBSIZE` was refused during renames while a node was down | Fixed | [listing-cut-takes-two-attempts](listing-cut-takes-two-attempts.md) |
 | An `-UNKNOWN` write follows a later command after pauses | Open | [mixed-load-simulation](../design/mixed-load-simulation.md) |
 | valkey-glide loses a `WATCH` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
 | node-redis's prefix disables a `CHECK` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
@@ -101,3 +103,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: pipelined publications are refused | Open; likewise | [pipelined-publications-are-refused](pipelined-publications-are-refused.md) |
 | Regression: a read waits for a far site | Open, without a test; likewise | [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) |
 | Regression: listings are refused while a node is down, far from the nearest site | Open; likewise | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) |
+| Suspected regression: more `-UNKNOWN` for carts far beyond capacity | Open, without a test; two runs of each build overlap | [listings-and-outages](../reviews/listings-and-outages.md) |

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T) {
-	const slowStart, slowEnd = time.Second, 14 * time.Second
+	const slowStart, settledStart, slowEnd = time.Second, 4 * time.Second, 14 * time.Second
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		random, load := rand.New(rand.NewPCG(seed, 0)), keepFirstSites(newBookingLoad(t, slowEnd+2*time.Second), 3)
 		result := runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(_ context.Context, c *Cluster) error {
@@ -23,12 +23,17 @@ func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T
 			c.applyAt(slowEnd, func(m *Machine) { m.SetSyncDuration(defaultSyncDuration) })
 			return nil
 		}})
-		// Only the writes in flight at the onset may get -UNKNOWN.
+		// maxCount is the number of writes in flight at one time.
 		counts, maxCount := result.Overall.Errors, int64(load.WritesPerSecond/2)
 		if counts.Unknown > maxCount {
 			t.Errorf("the errors are %+v; expected at most %d -UNKNOWN", counts, maxCount)
 		}
 		knownissue.ExpectIntermittentFailure(t, func() error {
+			for _, entry := range result.Timeline[settledStart/time.Second:] {
+				if entry.FailureCount > entry.RefusalCount {
+					return fmt.Errorf("second %d has %d unknown outcomes, expected none from %v on", entry.Second, entry.FailureCount-entry.RefusalCount, settledStart)
+				}
+			}
 			if counts.NoQuorum > maxCount {
 				return fmt.Errorf("the errors are %+v; expected at most %d -NOQUORUM", counts, maxCount)
 			}
