@@ -7,7 +7,8 @@ The replica then admitted writes that were closed over until their deadline. `No
 
 `TestSyncIsMeasuredUntilItsEndAndNotTheLastStep` checks the measurement. `TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome` had 875 `-UNKNOWN` in 13 s, and has 26 to 69 in five seeds.
 It is still expected to fail on 213 to 583 `-NOQUORUM`, whose cause was not examined.
-The fix also removed the test's check for no `-UNKNOWN` after 4 s, which a review noticed. The check is restored, and is expected to fail too: seed 1 has 47 in its sixth second.
+The fix also removed the test's check for no failure other than a refusal after 4 s, which a review noticed. The check is restored, and is expected to fail too: seed 1 has 47 in second 6.
+That count includes commands that the load did not send, so it does not show whether any `-UNKNOWN` occurs after 4 s. While it fails, the check of `-NOQUORUM` is not reached.
 
 ## Not reproduced
 

@@ -28,10 +28,10 @@ func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T
 		if counts.Unknown > maxCount {
 			t.Errorf("the errors are %+v; expected at most %d -UNKNOWN", counts, maxCount)
 		}
-		knownissue.ExpectIntermittentFailure(t, func() error {
+		knownissue.ExpectFailure(t, func() error {
 			for _, entry := range result.Timeline[settledStart/time.Second:] {
 				if entry.FailureCount > entry.RefusalCount {
-					return fmt.Errorf("second %d has %d unknown outcomes, expected none from %v on", entry.Second, entry.FailureCount-entry.RefusalCount, settledStart)
+					return fmt.Errorf("second %d has %d failures other than refusals, including unsent commands; expected none from %v on", entry.Second, entry.FailureCount-entry.RefusalCount, settledStart)
 				}
 			}
 			if counts.NoQuorum > maxCount {
