@@ -114,14 +114,11 @@ func TestFault13DroppedConnectionAfterCommit(t *testing.T) {
 	})
 	for _, method := range []string{"ONCE", "TOKEN"} {
 		runCase("redis-py/"+method, "998", func(t *testing.T, proxyAddress, key string) { runPythonCheck(t, "plain", method, proxyAddress, key) })
-		for _, library := range []string{"ioredis", "node-redis"} {
-			if library == "ioredis" && method == "ONCE" { // It must use onetrip_exec.
-				continue
-			}
-			runCase(library+"/"+method, "998", func(t *testing.T, proxyAddress, key string) {
-				runNodeScript(t, "resend.js", library, proxyAddress, method, key)
-			})
-		}
+	}
+	for _, library := range []string{"ioredis", "node-redis"} { // They must use onetrip_exec.
+		runCase(library+"/TOKEN", "998", func(t *testing.T, proxyAddress, key string) {
+			runNodeScript(t, "resend.js", library, proxyAddress, key)
+		})
 	}
 }
 

@@ -1,8 +1,8 @@
 package server
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -11,8 +11,12 @@ import (
 // This file refuses the commands that a client library could send to another node, key or connection than its caller means.
 // A node cannot tell when one has done so. See journal/bugs/libraries-reorder-or-unguard-bare-commands.md.
 
-var errIoredisWatch = errors.New("ERR WATCH is not available to ioredis, which sends EXEC without it after a reconnect; " +
-	"use CHECK inside FCALL onetrip_exec")
+var (
+	// watchLosingLibraries reconnect silently between WATCH and EXEC. The name of valkey-glide ends in its language, as in GlideJS.
+	watchLosingLibraries = []string{"ioredis", "Glide"}
+	// keyPrefixLibraries prefix only the keys of the commands that Redis has.
+	keyPrefixLibraries = []string{"ioredis", "node-redis"}
+)
 
 // isOwnCommand reports whether Redis lacks the command, so that no library knows its keys.
 func isOwnCommand(spec *registry.Spec) bool {
@@ -26,13 +30,14 @@ func isOwnCommand(spec *registry.Spec) bool {
 // checkLibrary returns an error for a command that the connection's library cannot send safely.
 func (c *connection) checkLibrary(spec *registry.Spec) error {
 	switch {
-	case spec.Name != "watch" && !isOwnCommand(spec), !c.hasLibraryName("ioredis"):
-		return nil
-	case spec.Name == "watch":
-		return errIoredisWatch
+	case spec.Name == "watch" && slices.ContainsFunc(watchLosingLibraries, c.hasLibraryName):
+		return fmt.Errorf("ERR WATCH is not available to %s, which sends EXEC without it after a reconnect; use CHECK inside FCALL onetrip_exec",
+			c.identity.libraryName)
+	case isOwnCommand(spec) && slices.ContainsFunc(keyPrefixLibraries, c.hasLibraryName):
+		return fmt.Errorf("ERR %s was not run: the keyPrefix of %s would skip its keys; use FCALL onetrip_exec, whose keys it prefixes",
+			strings.ToUpper(spec.Name), c.identity.libraryName)
 	}
-	return fmt.Errorf("ERR %s was not run: the keyPrefix of ioredis would skip its keys; use FCALL onetrip_exec, whose keys it prefixes",
-		strings.ToUpper(spec.Name))
+	return nil
 }
 
 // checkRouting returns an error for one of Onetrip's own commands outside MULTI, if the client may have several masters.

@@ -54,3 +54,14 @@ func TestIoredisIsRefusedWatchAndBareCommands(t *testing.T) {
 		"CHECK b ABSENT"+refusal, "SET a 1 => ERR write refused...", "DISCARD => OK",
 		formatExecCall("TOKEN a id", "CHECK a ABSENT", "INCR a")+" => [OK OK 1]", "MULTI => OK", "INCR a => QUEUED", "EXEC => [2]")
 }
+
+func TestGlideIsRefusedWatchAndNodeRedisBareCommands(t *testing.T) {
+	const refusal = " => ERR ...node-redis...onetrip_exec..."
+	server := startServer(t, newTestOptions())
+	server.connectClient().runScript("CLIENT SETINFO LIB-NAME GlideJS => OK",
+		"WATCH a => ERR ...GlideJS...onetrip_exec...", "MULTI => OK", "SET a 1 => QUEUED", "EXEC => EXECABORT ...",
+		"MULTI => OK", "CHECK a ABSENT => QUEUED", "INCR a => QUEUED", "EXEC => [OK 1]")
+	server.connectClient().runScript("CLIENT SETINFO LIB-NAME node-redis(tag) => OK",
+		"ONCE id SET a 1"+refusal, "MULTI => OK", "CHECK b ABSENT"+refusal, "SET a 1 => QUEUED", "EXEC => EXECABORT ...",
+		"WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => [2]", formatExecCall("CHECK a EQ 2", "INCR a")+" => [OK 3]")
+}

@@ -17,14 +17,8 @@ assert.deepEqual(await runPipeline(counts.map(() => ["INCR", counter])), counts)
 assert.deepEqual(await Promise.all(counts.map((count) => client.incr(`${library}:${count}`))), counts.map(() => 1));
 
 const decrementStock = [["CHECK", stock, "GE", "2"], ["DECRBY", stock, "2"]];
-const isIoredis = library.startsWith("ioredis");
-if (isIoredis) { // exec.js has the forms that it must use.
-  await assert.rejects(runTransaction(decrementStock), /EXECABORT/);
-  assert.deepEqual(await runTransaction([["DECRBY", stock, "2"]]), [1]);
-} else {
-  assert.deepEqual(await runTransaction(decrementStock), ["OK", 1]);
-  await assert.rejects(runTransaction(decrementStock), /CHECKFAILED/);
-}
+await assert.rejects(runTransaction(decrementStock), /EXECABORT|CHECK was not run/); // exec.js has the form that these libraries must use.
+assert.deepEqual(await runTransaction([["DECRBY", stock, "2"]]), [1]);
 assert.equal(await client.get(stock), "1");
 
 if (library === "node-redis") {
@@ -37,6 +31,6 @@ if (library === "node-redis") {
 }
 
 assert.equal(await client.set(stock, "1"), "OK");
-await assert.rejects(runPipeline(decrementStock), isIoredis ? /CHECK was not run/ : /CHECK without MULTI/);
+await assert.rejects(runPipeline(decrementStock), /CHECK was not run/);
 assert.equal(await client.get(stock), "1");
 await closeClient();

@@ -1,18 +1,15 @@
-// Usage: node resend.js LIBRARY HOST PORT ONCE|TOKEN KEY
+// Usage: node resend.js LIBRARY HOST PORT KEY
 // Takes 2 from the stock of 1000 in KEY, through a proxy that drops the first reply.
 import assert from "node:assert/strict";
 import { encodeCommands } from "../../../examples/onetripexec/onetrip_exec.mjs";
 import { connectClient } from "./connect.js";
 
-const [library, host, port, method, key] = process.argv.slice(2);
-const { client, runCommand, runTransaction, closeClient } = await connectClient(library, host, port);
-const token = `${key}-token`;
-const decrement = ["DECRBY", key, "2"];
+const [library, host, port, key] = process.argv.slice(2);
+const { client, closeClient } = await connectClient(library, host, port);
+const { keys, args } = encodeCommands(["TOKEN", { key }, `${key}-token`], ["DECRBY", { key }, 2]);
 /** @type {() => Promise<unknown>} */
 async function decrementStock() {
-  if (method === "ONCE") return runCommand(["ONCE", token, ...decrement]);
-  if (library !== "ioredis") return (await runTransaction([["TOKEN", key, token], decrement]))?.[1];
-  const { keys, args } = encodeCommands(["TOKEN", { key }, token], ["DECRBY", { key }, 2]);
+  if (library === "node-redis") return (await client.fCall("onetrip_exec", { keys, arguments: args }))[1];
   return (await client.fcall("onetrip_exec", keys.length, ...keys, ...args))[1];
 }
 
