@@ -16,6 +16,20 @@ If the directory's own `entry` shows that it was not moved or copied there since
 | Void the proofs of the path in `entry` | Misses a second change between two directories that have both run |
 
 **Cost.** One page of memory for each node. Two running clones of one cluster on one machine that share a runtime directory turn each other's restarts into reboots.
-A node that runs 05be01f4 on the new path does not write the file, so that release keeps the bug.
 
-**Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`.
+## Runs of release 05be01f4
+
+That release neither writes the file nor reads it, so the bug remained around an upgrade or a rollback. A model that reviewed the fix found that.
+
+| 05be01f4 runs | Fix |
+| --- | --- |
+| After the return | A start voids the proofs of the path in `entry`, and of the one in the memory file, which now has the path instead of its hash. So that release finds none there |
+| On the other directory | A start searches the runtime directory for a proof with one of its own incarnations and a higher version. It then voids both, and all votes, since no file names the other path |
+
+A proof with a lower version is ignored. Its directory either ran before this one, or was a copy that lacked records. Without a wrong `trust-disk`, such a copy counts only in a new epoch,
+which f+1 other sites know. Counting it would make the upgrade after each move a reboot.
+
+The search lists the runtime directory once for each start. Two cases are beyond this release: 05be01f4 runs both on the other directory and after the return,
+or it ran there for a node without any replica, whose vote file names no node.
+
+**Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`. `TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan` has the sequences of releases.

@@ -21,6 +21,8 @@ import (
 // formatVersion is part of a file's stamp, so a file of another version proves nothing.
 const formatVersion = 1
 
+const proofExtension, voteExtension = "proof", "vote"
+
 // content is the layout of a file.
 type content struct {
 	// stamp is the location.stamp under which the proof was stored.
@@ -46,14 +48,14 @@ func Open(storeDirectory string) (*File, error) { return (*Memory)(nil).Open(sto
 
 // Open is the function Open for a file in m.
 func (m *Memory) Open(storeDirectory string) (*File, error) {
-	file, err := openMappedFile[content](m, storeDirectory, "proof")
+	file, err := openMappedFile[content](m, storeDirectory, proofExtension)
 	return (*File)(file), err
 }
 
 func openMappedFile[Content any](memory *Memory, ownerDirectory, extension string) (*mappedFile[Content], error) {
 	size := int(unsafe.Sizeof(*new(Content)))
 	if memory != nil {
-		return &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&memory.mapFile(ownerDirectory+"."+extension, size)[0])), stamp: formatVersion}, nil
+		return wrapMapping[Content](memory.mapFile(ownerDirectory+"."+extension, size), formatVersion), nil
 	}
 	absolute, pathErr := filepath.Abs(ownerDirectory)
 	found, err := findLocation()
@@ -66,9 +68,13 @@ func openMappedFile[Content any](memory *Memory, ownerDirectory, extension strin
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w; %s", path, err, remedy)
 	}
-	file := &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: found.stamp}
+	file := wrapMapping[Content](mapping, found.stamp)
 	runtime.AddCleanup(file, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	return file, nil
+}
+
+func wrapMapping[Content any](mapping []byte, stamp uint64) *mappedFile[Content] {
+	return &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: stamp}
 }
 
 func mapFile(path string, size int) ([]byte, error) {

@@ -6,18 +6,20 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 )
 
 type ownerContent struct {
-	stamp, pathHash atomic.Uint64
+	stamp atomic.Uint64
+	// path is absolute, and padded with zeros.
+	path [unix.PathMax]byte
 }
 
 // OwnerFile names the data directory on which a node has last run. The other files are named by a directory's path, as
 // release 05be01f4 expects, so those of any other directory do not cover what the node has sent since.
 type OwnerFile struct {
 	*mappedFile[ownerContent]
-	pathHash uint64
+	path [unix.PathMax]byte
 }
 
 // OpenOwner maps the file of the node nodeName in the cluster with the given bootstrap ID, for a run on dataDirectory.
@@ -26,26 +28,33 @@ func (m *Memory) OpenOwner(bootstrap uint64, nodeName, dataDirectory string) (*O
 	if err != nil {
 		return nil, err
 	}
-	file, err := openMappedFile[ownerContent](m, fmt.Sprintf("/%016x-%x", bootstrap, nodeName), "owner")
-	return &OwnerFile{file, xxhash.Sum64String(absolute)}, err
+	owner := &OwnerFile{}
+	copy(owner.path[:], absolute)
+	owner.mappedFile, err = openMappedFile[ownerContent](m, fmt.Sprintf("/%016x-%x", bootstrap, nodeName), "owner")
+	return owner, err
 }
 
-// HasOtherDirectory reports whether the last StoreDirectory since the machine booted was for another directory.
-func (f *OwnerFile) HasOtherDirectory() bool {
+// LoadOtherDirectory returns the path of the last StoreDirectory since the machine booted, or "" unless that was another directory.
+func (f *OwnerFile) LoadOtherDirectory() string {
 	defer runtime.KeepAlive(f)
-	return f.content.stamp.Load() == f.stamp && f.content.pathHash.Load() != f.pathHash
+	if f.content.stamp.Load() != f.stamp || f.content.path == f.path {
+		return ""
+	}
+	return unix.ByteSliceToString(f.content.path[:])
 }
 
 // StoreDirectory precedes every message that depends on the directory's content.
 func (f *OwnerFile) StoreDirectory() {
 	defer runtime.KeepAlive(f)
-	f.content.pathHash.Store(f.pathHash)
+	if f.content.path != f.path {
+		f.content.path = f.path
+	}
 	f.content.stamp.Store(f.stamp)
 }
 
 // VoidVote makes the next OpenVote for dataDirectory start a new lineage.
 func (m *Memory) VoidVote(dataDirectory string) error {
-	file, err := openMappedFile[voteContent](m, dataDirectory, "vote")
+	file, err := openMappedFile[voteContent](m, dataDirectory, voteExtension)
 	if err == nil {
 		defer runtime.KeepAlive(file)
 		file.content.stamp.Store(0)

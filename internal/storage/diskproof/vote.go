@@ -16,7 +16,7 @@ type VoteFile mappedFile[voteContent]
 // OpenVote maps the file of the node that owns dataDirectory. digest is that of the membership file now. A new lineage
 // starts unless it is the last one that was stored since the machine booted.
 func (m *Memory) OpenVote(dataDirectory string, digest uint64) (*VoteFile, error) {
-	file, err := openMappedFile[voteContent](m, dataDirectory, "vote")
+	file, err := openMappedFile[voteContent](m, dataDirectory, voteExtension)
 	if err != nil {
 		return nil, err
 	}
