@@ -20,6 +20,7 @@ var mutations = slices.Concat(
 	streamMutations,
 	coordinatorMutations,
 	idleMutations,
+	deadlineMutations,
 	exchangeMutations,
 	expiryMutations,
 	fingerprintMutations,

@@ -43,7 +43,7 @@ func (r *Replica) voidLateProposal(s *stream, p *proposal) {
 	case p.request != nil: // Otherwise rule 8 has voided it.
 		deadline = p.request.convertDeadline(r.now)
 	}
-	if s.epoch.missesDeadline(p.timestamp, p.isRead, deadline) {
+	if s.epoch.missesDeadline(p.timestamp, p.isRead, deadline) || r.exceedsSwitchLimit(s.epoch, p.timestamp) {
 		p.predecessors = []proposalID{{s.epoch.number, s.id, s.getCount() + 1}}
 	}
 }

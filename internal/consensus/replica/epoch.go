@@ -23,6 +23,10 @@ type epoch struct {
 	cursors []cursor
 	// rewriteCursor is what the last rewrite of the log has stored again.
 	rewriteCursor cursor
+	// learnedTimestamp is learnedAt by the protocol clock.
+	learnedTimestamp order.Timestamp
+	// isUsedByMajority is set once a majority has switched to the epoch, or has frozen its predecessor.
+	isUsedByMajority bool
 	// syncingEntry is this replica's entry in the last flush, or nil.
 	syncingEntry *entry
 
@@ -140,7 +144,7 @@ func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
 		r.reportNewBoot()
 	}
 	e := newEpoch(configuration)
-	e.learnedAt = r.now.Monotonic
+	e.learnedAt, e.learnedTimestamp = r.now.Monotonic, r.now.Timestamp
 	r.epochs.appendEpoch(e)
 	r.identity.cluster = configuration.Cluster
 	r.identity.verifyEpoch(e, r.site)

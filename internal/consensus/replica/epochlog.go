@@ -15,6 +15,8 @@ type epochLog struct {
 	issuing       order.Epoch // in which this site proposes
 	// fenced is the highest epoch known to be in use here or at a barrier's replier. Its fences apply.
 	fenced order.Epoch
+	// minDeadline must precede the deadline of a client's write in the issuing epoch (rule 22).
+	minDeadline order.Timestamp
 }
 
 func (l *epochLog) appendEpoch(e *epoch) {

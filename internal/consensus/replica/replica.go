@@ -185,6 +185,7 @@ func (r *Replica) integrateInputs(now Clock) {
 		r.integrateEntries(e)
 		r.decideProposals(e)
 	}
+	r.updateMinDeadline()
 }
 
 func (r *Replica) processInputs(now Clock) {

@@ -212,7 +212,11 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
-	if s.epoch.missesDeadline(max(r.now.Timestamp.Add(s.role.Offset+lead), s.horizon), q.IsRead, q.convertDeadline(r.now)) {
+	timestamp, deadline := max(r.now.Timestamp.Add(s.role.Offset+lead), s.horizon), q.convertDeadline(r.now)
+	if s.epoch.missesDeadline(timestamp, q.IsRead, deadline) || r.exceedsSwitchLimit(s.epoch, timestamp) {
+		return false
+	}
+	if !q.IsRead && q.Deadline != 0 && deadline <= r.epochs.minDeadline {
 		return false
 	}
 	var names []proposalID

@@ -73,7 +73,7 @@ func TestChecksReportEachAnomaly(t *testing.T) {
 			h.addAttempt(newAccess(true, h.a), 1, 1, 2, reply)
 			h.addAttempt(newAccess(false, h.a), 2, 3, 4, ":0")
 			h.addAttempt(newAccess(false, h.a), 2, 5, 6, ":1")
-		}, "", "-UNKNOWN", func(h *History) error { return h.CheckOrderOfEachObject(OrderRules{HasUnknownOrder: true}) }},
+		}, "", "-UNKNOWN", func(h *History) error { return h.CheckOrder(OrderRules{HasUnknownOrder: true}) }},
 		"read of a later write of its pipeline": {func(h *historyBuilder, reply string) {
 			h.addAttempt(newAccess(false, h.a), 1, 1, 3, reply)
 			h.addAttempt(newAccess(true, h.a), 1, 2, 4, ":1")

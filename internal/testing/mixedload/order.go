@@ -61,28 +61,6 @@ func (h *History) CheckOrder(rules OrderRules) error {
 	return g.checkAcyclic()
 }
 
-// CheckOrderOfEachObject is CheckOrder on the accesses of each object by itself. It ignores the order on a connection.
-func (h *History) CheckOrderOfEachObject(rules OrderRules) error {
-	var objects []*object
-	projections := map[*object][]*operation{}
-	for _, o := range h.operations {
-		for _, a := range o.accesses {
-			if projections[a.object] == nil {
-				objects = append(objects, a.object)
-			}
-			projected := *o
-			projected.accesses = []access{a}
-			projections[a.object] = append(projections[a.object], &projected)
-		}
-	}
-	for _, target := range objects {
-		if err := (&History{operations: projections[target]}).CheckOrder(rules); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // getInterval returns the times between which o took effect, if it did.
 func (o *operation) getInterval(rules OrderRules) (start, end time.Duration) {
 	start = unboundedTime

@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// expectFailureAfterPartitionPauses runs the mixed load while all replicas of a partition pause repeatedly.
-func expectFailureAfterPartitionPauses(t *testing.T, delayDivisor int, check func(*mixedRun, *mixedload.History) error) {
+// checkAfterPartitionPauses runs the mixed load while all replicas of a partition pause repeatedly.
+func checkAfterPartitionPauses(t *testing.T, delayDivisor int, check func(*testing.T, *mixedRun, *mixedload.History)) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		r := startMixedRun(t, seed, func(*rand.Rand) mixedPlan {
 			return mixedPlan{
@@ -22,20 +22,19 @@ func expectFailureAfterPartitionPauses(t *testing.T, delayDivisor int, check fun
 		})
 		history, err := r.recordHistory()
 		testutil.RequireNoError(t, err)
-		knownissue.ExpectIntermittentFailure(t, func() error { return check(r, history) })
+		check(t, r, history)
 	})
 }
 
-// A read or transaction that began before the -UNKNOWN of a write can precede that write, and follow one of another partition that was sent after that reply.
-// While two epochs issue, a later write of the same key can precede it too.
+// The pauses make the sites switch epochs at different times, and give pieces timestamps that are seconds ahead.
 func TestUnknownWritePrecedesLaterCommandsAfterPauses(t *testing.T) {
-	expectFailureAfterPartitionPauses(t, 4, func(_ *mixedRun, history *mixedload.History) error {
-		return history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: true})
+	checkAfterPartitionPauses(t, 4, func(t *testing.T, _ *mixedRun, history *mixedload.History) {
+		testutil.RequireNoError(t, history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: true}))
 	})
 }
 
 func TestServiceResumesAfterPausesOfAWholePartition(t *testing.T) {
-	expectFailureAfterPartitionPauses(t, 1, func(r *mixedRun, history *mixedload.History) error {
-		return history.CheckService(r.serviceStart, r.load.GetTime())
+	checkAfterPartitionPauses(t, 1, func(t *testing.T, r *mixedRun, history *mixedload.History) {
+		knownissue.ExpectIntermittentFailure(t, func() error { return history.CheckService(r.serviceStart, r.load.GetTime()) })
 	})
 }

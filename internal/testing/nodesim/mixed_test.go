@@ -99,8 +99,7 @@ func TestMixedLoadUnderRandomFaults(t *testing.T) {
 			{"replies", history.CheckReplies()},
 			{"strict serializability", history.CheckOrder(mixedload.OrderRules{})},
 			{"order on a connection", history.CheckOrder(mixedload.OrderRules{HasConnectionOrder: true})},
-			// TestUnknownWritePrecedesLaterCommandsAfterPauses has this check across keys.
-			{"order after -UNKNOWN", history.CheckOrderOfEachObject(mixedload.OrderRules{HasUnknownOrder: r.plan.hasRightClocks()})},
+			{"order after -UNKNOWN", history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: r.plan.hasRightClocks()})},
 			{"jobs", history.CheckJobs()},
 			{"messages", history.CheckMessages()},
 			{"reply times", history.CheckReplyTimes(ReplyLimit, r.stalledAddresses)},

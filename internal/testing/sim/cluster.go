@@ -38,6 +38,8 @@ type Options struct {
 	PausesSteps bool
 	// HasLongRows makes a few writes fill a replica's journal, and its store delay execution at random.
 	HasLongRows bool
+	// HasDeadlines gives random commands a Timeout, checks the order of those that time out, and lets no clock jump.
+	HasDeadlines bool
 	// MaxClockError is that of replica.Options.
 	MaxClockError time.Duration
 	// Trace, unless nil, receives one line for each fault, request, answer and status change.

@@ -188,6 +188,9 @@ func (s *scenario) limitBandwidth() {
 }
 
 func (s *scenario) jumpClock() {
+	if s.options.HasDeadlines {
+		return
+	}
 	n, limit := s.drawNode(), drawMilliseconds(s.random, 100, 1000, 60_000)
 	n.ClockSkew = s.drawDuration(2*limit) - limit
 	s.recordEvent("ClockJumps", n.site)

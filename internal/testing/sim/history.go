@@ -35,13 +35,15 @@ type history struct {
 	executionIndexes map[*Operation]int
 	// unrevealed writes were executed only by a node that isHidingWrites, and no client has seen them (rule L7).
 	unrevealed map[*Operation]bool
+	// lastSubmitted has the last submitted of the operations with a Timeout that precede the next write on each key.
+	lastSubmitted map[Key]*Operation
 	// lastRead is the last read that differed from the read before it.
 	lastRead *Operation
 }
 
 func newHistory(c *Cluster, keyCount int) history {
 	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}, executionIndexes: map[*Operation]int{},
-		unrevealed: map[*Operation]bool{}}
+		unrevealed: map[*Operation]bool{}, lastSubmitted: map[Key]*Operation{}}
 }
 
 // addOperation registers a new operation and returns its payload. Equal consecutive reads get the
@@ -139,6 +141,8 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 			c.failf("%v at %s follows %v, which has a later position", write, formatPosition(position), list[len(list)-1])
 		}
 		write.indexes[key], h.lists[key] = len(list), append(list, write)
+		h.checkTimeoutOrder(write, h.lastSubmitted[key], key)
+		h.recordPredecessor(write, key, len(h.lists[key]))
 	}
 	for _, key := range write.listOrderedKeys() {
 		if !slices.Contains(keys, key) {
@@ -219,6 +223,7 @@ func (h *history) checkRead(read *Operation) {
 		if length < read.minLengths[keyIndex] {
 			c.failf("%v is stale: it lacks %v on key %d", read, h.lists[key][length], key)
 		}
+		h.recordPredecessor(read, key, length)
 		for index, write := range h.lists[key] {
 			isSeen := index < length
 			if read.Session != 0 && write.session == read.session && slices.Contains(read.listOrderedKeys(), key) &&

@@ -276,6 +276,7 @@ func (s *scenario) submitCommands() {
 		if s.hasSlotMigrations() {
 			s.claimKeys(&command)
 		}
+		command.Timeout = s.drawTimeout()
 		n.Submit(command)
 	}
 }

@@ -105,3 +105,22 @@ func TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead(t *testing.T) {
 		return nil
 	})
 }
+
+// Site 2 does not learn the new epoch. It still has a lease, and closes that were made far in advance.
+func TestRule22LocalReadFollowsUnknownWriteInNextEpoch(t *testing.T) {
+	plan := buildDelegatePlan(3)
+	for site := range plan.Scheme.Roles {
+		plan.Scheme.Roles[site].Offset = longLease
+	}
+	plan.Scheme.Leases.Duration = longLease
+	s := startLeasedScript(t, plan, 0)
+	s.options.HasDeadlines, s.onFirstExecution = true, nil
+	s.requireExecuted(s.submitRead(2))
+	s.isolateSite(2)
+	s.nodes[0].RequestSwitch(buildDelegatePlan(3))
+	s.runFor(longLease / 2)
+	write := s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout})
+	s.runUntil("the write is answered", func() bool { return write.IsAnswered })
+	s.requireExecuted(s.nodes[2].Submit(Command{Keys: write.Keys, IsRead: true, Timeout: shortTimeout}))
+	s.requireConvergence()
+}
