@@ -37,7 +37,7 @@ A write from a site whose protocol clock is ahead can still follow a later comma
 Acceptors could reject an old echo of their own clock, but the census has the gap of the table above. I did not build that.
 `TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead` and `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` are expected to fail.
 
-A read covers the epochs that it or a replier has begun to use. I did not examine a write in an epoch that none of them knows 250 ms after its start.
+A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).
 
 ## Tests
 

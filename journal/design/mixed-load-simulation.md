@@ -30,9 +30,9 @@ Several fixes were reverted in one build. At least one failure of each row was a
 
 - The store slept under a `sync.Mutex` between file deletions, so simulated time stopped at a compaction. That lock is now a `timer.Mutex`. Real processes were not affected.
 - After all replicas of a partition have paused, a read of several partitions can follow a write that was sent after an `-UNKNOWN`, and precede the write that got it.
-  Two seeds showed it, once with `MGET` and once with `EVAL_RO`. The cause was not traced. `TestUnknownWritePrecedesLaterCommandsAfterPauses` is expected to fail in some seeds.
+  Two seeds showed it, once with `MGET` and once with `EVAL_RO`.
 - After such pauses, a write with `-UNKNOWN` also took effect after a later acknowledged write of its own key, although L2's fix was in. All sites had logged epoch 8 for 1.3 s, and one issued in it.
-  Another site's later write was still issued in epoch 7. Positions order by epoch first, while rule 7 compares only timestamps with the deadline. That may explain the second case above too. It is not fixed, and has the same test.
+  Another site's later write was still issued in epoch 7. Positions order by epoch first, while rule 7 compares only timestamps with the deadline. [Rule 22](../bugs/unknown-write-follows-earlier-epoch.md) fixed this and the case above.
 - After such pauses under `leader`, commands can be refused for over 4 s. The planner then still compares with a cost of 1.2 s, so the pauses probably remain in the delay estimates.
   `TestServiceResumesAfterPausesOfAWholePartition` is expected to fail in some seeds. The mixed scenario keeps that check, and its first seed has no such pause.
 
