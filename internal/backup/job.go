@@ -51,6 +51,8 @@ type jobProgress struct {
 	IsLoaded bool `json:"is_loaded,omitempty"`
 	// HasLegacyRows means that release 358d835 began the restore, and 482090b resumed it.
 	HasLegacyRows bool `json:"has_legacy_rows,omitempty"`
+	// ShiftsTokens means that a restore applies shiftClientToken. One of release 05be01f4 is resumed without, since a repeated chunk needs the same rows.
+	ShiftsTokens bool `json:"shifts_tokens,omitempty"`
 	// KeptCount is the number of keys in those parts that a client had written before the job did.
 	KeptCount int64 `json:"kept_count,omitempty"`
 	// NamePageCount is the number of job rows that hold an unfinished import's nameSet.

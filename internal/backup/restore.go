@@ -123,7 +123,7 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 				return err
 			}
 		}
-		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime, Until: r.Until}), false
+		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime, Until: r.Until, ShiftsTokens: true}), false
 	case j.Progress.Checksum != r.Checksum && j.Progress.BackupStartTime.Equal(r.StartTime) && !j.Progress.Until.IsZero():
 		return fmt.Errorf("the cluster has an unfinished restore of this backup to another time; resume it with --until %s", j.Progress.Until.Format(time.RFC3339Nano))
 	case j.Progress.Checksum != r.Checksum:
@@ -245,12 +245,13 @@ func (r *restoreRun) newLoad() *load {
 	mask := r.job.getGenerationNonce()
 	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
+		tokenShift := r.computeTokenShift(r.Files[index].Header)
 		return r.scanFile(r.Files[index], func(row rowformat.Row) error {
 			// The write of a record creates the garbage row of a live collection.
 			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {
 				return nil
 			}
-			return visit(maskGeneration(row.DelayLegacyDeadline(delayMilliseconds), mask))
+			return visit(maskGeneration(shiftClientToken(row.DelayLegacyDeadline(delayMilliseconds), tokenShift), mask))
 		})
 	}
 	if slices.Contains(r.hasPages[:], true) {

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -42,9 +44,31 @@ func (r *restoreRun) compareTokens(received part, file *os.File) error {
 // visitClientTokens returns a visitor of rows that calls visit with the same key for both kinds of a token's row.
 func visitClientTokens(visit func(tokenKey string)) func(rowformat.Row) error {
 	return func(row rowformat.Row) error {
-		if kind := row.StorageKey[0]; (kind == rowformat.RowToken || kind == rowformat.RowCompactToken) && !rowformat.IsInternalToken(row.StorageKey) {
+		if isClientToken(row) {
 			visit(string(rowformat.ConvertToTokenKey(row.StorageKey)))
 		}
 		return nil
 	}
+}
+
+func isClientToken(row rowformat.Row) bool {
+	return row.StorageKey[0] == rowformat.RowCompactToken || rowformat.IsLegacyToken(row.StorageKey)
+}
+
+// computeTokenShift returns the time from a file's state to the start of the job. Clocks that are ahead look like an
+// old backup, so that time does not count toward the retention of a token (rule S11).
+func (r *restoreRun) computeTokenShift(source rowstream.Header) order.Milliseconds {
+	if !r.job.Progress.ShiftsTokens {
+		return 0
+	}
+	stateMilliseconds := max(source.ClockMilliseconds, r.StartTime.UnixMilli(), r.Until.UnixMilli())
+	return order.Milliseconds(max(r.job.StartTime.UnixMilli()-stateMilliseconds, 0))
+}
+
+// shiftClientToken adds shift to the times of a client's token or a horizon, and returns any other row unchanged.
+func shiftClientToken(row rowformat.Row, shift order.Milliseconds) rowformat.Row {
+	if isClientToken(row) || row.StorageKey[0] == rowformat.RowHorizon {
+		return row.ShiftTimes(shift)
+	}
+	return row
 }

@@ -140,7 +140,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	case x.program.isSingle(registry.OpcodeSweepTokens):
 		x.sweepTokens(x.program.instructions[0].Words)
 	case x.program.isSingle(registry.OpcodeRaiseTokenBound):
-		x.raiseTokenBound(x.program.instructions[0].Amount)
+		x.raiseTokenBound(&x.program.instructions[0])
 	case x.program.isSingle(registry.OpcodeClearTombstones):
 		x.clearTombstones(&x.program.instructions[0])
 	case x.program.tokenKey != nil:

@@ -143,6 +143,11 @@ type RowResolver interface {
 // partition, and declares their counters. It has no effect on a row that was removed or extended
 // meanwhile, so proposing it twice, or from two sites, is safe. index is as for CollectTombstones.
 func CollectExpired(rows RowReader, index rowformat.RowScanner, now order.Timestamp, limit int) []Operation {
+	return CollectExpiredAt(rows, index, now, now, limit)
+}
+
+// CollectExpiredAt is CollectExpired that judges tokens by tokenTime, which is not after now.
+func CollectExpiredAt(rows RowReader, index rowformat.RowScanner, now, tokenTime order.Timestamp, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
@@ -154,7 +159,7 @@ func CollectExpired(rows RowReader, index rowformat.RowScanner, now order.Timest
 	for batch := range slices.Chunk(recordKeys, maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
-	for batch := range slices.Chunk(scanExpiryIndex(rows, rowformat.RowToken, now, limit), maxSweepRows) {
+	for batch := range slices.Chunk(scanExpiryIndex(rows, rowformat.RowToken, tokenTime, limit), maxSweepRows) {
 		sweep := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeSweepTokens, Words: batch}}}
 		operations = append(operations, sweep.buildOperation(KindWrite, rowformat.DecodeSlot(batch[0]), nil))
 	}

@@ -36,7 +36,7 @@ const (
 	RowModeOverwrite
 	// RowModeInsert is RowModeOverwrite for absent keys, and keeps the others.
 	RowModeInsert
-	// RowModeKeepRefunds is RowModeOverwrite, but keeps a key that has a pending refund.
+	// RowModeKeepRefunds is RowModeOverwrite, but keeps a key that has a pending refund. It is the mode of an import, so deadlines are absolute.
 	RowModeKeepRefunds
 	// RowModeDeleteEqual deletes a key that has the row's value and deadline, and keeps any other.
 	RowModeDeleteEqual

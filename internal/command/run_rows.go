@@ -61,6 +61,9 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		if e.Record, e.isDirty = (rowformat.Record{}), true; len(row.Value) > 0 && mode != RowModeDeleteEqual {
 			x.failure = cmp.Or(x.failure, e.DecodeRecord(row.Value))
 			x.dropVoidRefunds(&e.Record, &conditions)
+			if mode == RowModeKeepRefunds && e.Deadline != 0 && x.GetClusterVersion() >= 2 { // An import's deadline is a Unix time (rule S9).
+				e.HasAbsoluteDeadline, e.UnixOffset = true, x.now.unixOffset
+			}
 		}
 		if mode != RowModeCopy {
 			e.markModified()

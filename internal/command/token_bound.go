@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -25,6 +26,9 @@ func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) 
 	}
 	if !isDue {
 		return Operation{}, false
+	}
+	if version.GetActive() >= 2 { // The proposal's lower end may be ahead of now (rule S11).
+		raise.Options, raise.UpperBound = raise.Options|registry.OptionUpperBound, nowMilliseconds
 	}
 	compiled := program{instructions: []registry.Instruction{raise}}
 	return compiled.buildOperation(KindWrite, 0, []order.KeyHash{order.GlobalKey}), true
@@ -50,14 +54,15 @@ func (x *executor) getTokenBound() rowformat.TokenLifetime {
 	return record.Dropped
 }
 
-// raiseTokenBound drops the tokens that are past their deadline and were created by horizon, for the proposals that
-// are over order.GlobalDelay later. It does nothing until the previous bound holds, which proposals may still read.
-func (x *executor) raiseTokenBound(horizon int64) {
+// raiseTokenBound drops the tokens that are past their deadline, by any upper bound of i too, and were created by i.Amount, for the
+// proposals that are over order.GlobalDelay later. It does nothing until the previous bound holds, which proposals may still read.
+func (x *executor) raiseTokenBound(i *registry.Instruction) {
 	record := x.getBoundRecord()
 	if x.reply.WriteConstant(resp.OK); x.failure != nil || !record.SwitchPosition.IsBefore(x.position) {
 		return
 	}
-	raised := record.Next.Merge(rowformat.TokenLifetime{CreatedAt: horizon, Deadline: int64(x.now.earliest)})
+	_, tokenTime := i.GetBounds()
+	raised := record.Next.Merge(rowformat.TokenLifetime{CreatedAt: i.Amount, Deadline: min(int64(x.now.earliest), tokenTime)})
 	encoder := codec.NewEncoder(nil)
 	rowformat.SerializeBoundRecord(encoder, &rowformat.BoundRecord{Dropped: record.Next, Next: raised, SwitchPosition: x.position.AddGlobalDelay()})
 	x.state.Set(tokenBoundKey, encoder.GetBytes())

@@ -14,5 +14,14 @@ A rewrite of all records at the acceptance would also remove an unread key on ti
 
 `absolute_deadline_test.go` shows it.
 
-Open: the deadline of an imported key, or one set before cluster version 2, has no such record, and still moves by the step.
-`nodesim.TestAcceptTimeKeepsUnixTimeOfImportedDeadline` and `command.TestAcceptedStepKeepsAbsoluteDeadlineOfEarlierRelease` are expected to fail.
+## Imports
+
+An imported deadline had no such record, and moved by the step. From cluster version 2 on, the row write of an import marks it, as `nodesim.TestAcceptTimeKeepsUnixTimeOfImportedDeadline` shows.
+An export does not say which deadlines were relative, so an imported hold also ends at its `expires_at_ms`.
+
+## Earlier releases
+
+Open, and no fix is possible. Release 05be01f4 stores the same bytes for `SET k 1 EXAT t` and for `SET k 1 EX t-now`. After an accepted step the first must keep its Unix time and the second its remaining time, so any rule is wrong for one.
+
+Taking the later of the two would end neither early, but keeps every earlier hold for the length of a step back. It also needs a new format for each relative deadline of cluster version 2, and the offset at which the old one was set, which is not stored.
+Repeating the `EXPIREAT` after the finalization marks the deadline. `command.TestAcceptedStepKeepsAbsoluteDeadlineOfEarlierRelease` is expected to fail.

@@ -15,13 +15,11 @@ Meanwhile it continues from the stored bound, so under load it is behind only by
 | Drop nothing for one retention after a lost holdover | A restart of the process forgets that, and a node that has not rebooted follows the majority too. It also doubles the stored tokens after each reboot |
 | Continue from the file `time-bound` | The wrong time overwrites it within a second, and a new node has none |
 
-Cost: for one retention after a start, tokens stay longer by the outage. If none was being dropped before it, they stay up to one retention longer. Tokens with a row in the expiry index wait for the end of that period.
+Cost: for one retention after a start, tokens stay longer by the outage. If none was being dropped before it, they stay up to one retention longer.
 
 A slot move had the same mistake: it marked a token as expired by its lower end. From cluster version 2 on it keeps only its source's marks, as `TestSlotMoveAfterRebootWithClocksAheadRepeatsNoToken` shows.
 
-Not covered: a restore still judges tokens by the lower end, and a token from a longer retention than the present one is kept only for the present one.
-That [includes `TOKEN ... EX`](reboot-with-wrong-clocks-shortens-token-ex.md).
-`nodesim.TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention` are expected to fail. In each the payment runs twice, and once with right clocks.
+[Longer retentions and restores](reboot-with-wrong-clocks-shortens-token-ex.md) needed further fixes.
 
 `TestRebootWithClocksAheadRepeatsNoToken` and `token_clock_test.go` show it.
 

@@ -1,13 +1,41 @@
-# A reboot with wrong clocks shortens `TOKEN ... EX` to the retention
+# A reboot with wrong clocks shortened `TOKEN ... EX` to the retention
 
-Open. A model that reviewed the fix of row L5 found it, with `reboot_with_clocks_ahead_shortens_token_ex`. Release 05be01f4 has it too.
+A model that reviewed the fix of row L5 found it, with `reboot_with_clocks_ahead_shortens_token_ex`. Release 05be01f4 has it too.
 
 With a `token_retention` of 5 s, a transaction with `TOKEN ... EX 3600` paid 30. All sites then booted two hours ahead, and 15 s later its repeat paid again.
 That showed in three of three runs, and not in a run without the step.
 
-The [token clock](reboot-with-wrong-clocks-repeats-token.md) trusts the lower end one `token_retention` after the start, whatever a token's own retention is.
-With the default of an hour, it takes an `EX` of over an hour, and clocks that are ahead by most of it.
+The same review found that a token of a longer, earlier `token_retention` was dropped likewise, and so was a token in a restore into a cluster whose clocks were ahead.
 
-A longer wait alone would not fix it, by reading: a raise for shorter tokens takes its deadline from the proposal's lower end, and so covers the long ones too. The raise would have to carry the token clock, which changes its execution.
+## Cause
 
-`TestTokenLastsItsOwnRetentionAfterRebootWithClocksAhead` is expected to fail.
+The [token clock](reboot-with-wrong-clocks-repeats-token.md) trusted the lower end one `token_retention` after the start, whatever a token's own retention was.
+A raise for shorter tokens also took its deadline from the proposal's lower end, and so covered the long ones. A restore judged tokens by the lower end alone.
+
+## Fix
+
+- Each segment of the token table records its earliest creation time. While a segment's retention has not elapsed since the start or the jump, the clock is trusted only as far as that time allows.
+- From cluster version 2 on, a raise carries the token clock, which limits its deadline.
+- A restore adds the age of the backup to its tokens and horizons. No node can tell that age from clocks that are ahead. This is in the command-line tool, and needs no cluster version.
+
+All tokens wait for the long ones, since one bound covers both. Two rules keep that delay from reaching a long token's age. The sweep raises the bound at least once in each `token_retention` while it has an older token.
+A new partition continues from the horizons that came with its slots.
+
+| Option, by reasoning | Gap |
+| --- | --- |
+| Hold the bound only while a long token is due | The bound then follows the wrong time, and the next process continues from it |
+| A second deadline in the bound, for long tokens | It delays only those, but changes a replicated row, and must stay monotonic when `token_retention` changes |
+| Rows of the expiry index for long tokens | Each costs a proposal, and tokens of an earlier retention are already stored |
+
+## Cost
+
+After a start, all tokens stay longer by the outage until the longest retention has elapsed. In a partition that was dropping no token, they stay up to one `token_retention` longer. Those delays add up over the starts within that time.
+A restored token lasts as long after the restore's start as it would have after the backup's. An idle partition with a long token makes one proposal in each `token_retention`.
+
+## Limits
+
+A segment that was written before the finalization has an estimate, which misses a long token among shorter ones. So does the clock for a long token with a row in the expiry index, which takes an earlier majority of wrong clocks.
+
+## Tests
+
+`statemachine/token_retention_test.go`, and in `nodesim` `TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention`.

@@ -32,7 +32,7 @@ var (
 	LogIdentity        = New("log identity", 1, 1)
 	StoreState         = New("store state", 1, 2)
 	DamageMarker       = New("damage marker", 1, 1)
-	TokenManifest      = New("token manifest", 1, 1)
+	TokenManifest      = New("token manifest", 1, 1, 2)
 	CheckpointHeader   = New("checkpoint header", 2, 2)
 	CheckpointMetadata = New("checkpoint metadata", 1, 2)
 

@@ -28,7 +28,7 @@ func (l TokenLifetime) Merge(other TokenLifetime) TokenLifetime {
 
 // GetSummary returns the summary of one token.
 func (l TokenLifetime) GetSummary() TokenSummary {
-	return TokenSummary{Latest: l, MinDeadline: l.Deadline, MinRetention: l.Deadline - l.CreatedAt}
+	return TokenSummary{Latest: l, MinDeadline: l.Deadline, MinRetention: l.Deadline - l.CreatedAt, MinCreatedAt: l.CreatedAt}
 }
 
 func serializeTokenLifetime(c *codec.Coder, l *TokenLifetime) {
@@ -44,20 +44,26 @@ func DecodeTokenLifetime(value []byte) (token TokenLifetime) {
 
 // TokenSummary bounds the lifetimes of a set of tokens that is not empty.
 type TokenSummary struct {
-	Latest                    TokenLifetime
-	MinDeadline, MinRetention int64
+	Latest                                  TokenLifetime
+	MinDeadline, MinRetention, MinCreatedAt int64
 }
 
 // Merge returns the summary of both sets.
 func (s TokenSummary) Merge(other TokenSummary) TokenSummary {
-	return TokenSummary{s.Latest.Merge(other.Latest), min(s.MinDeadline, other.MinDeadline), min(s.MinRetention, other.MinRetention)}
+	return TokenSummary{s.Latest.Merge(other.Latest), min(s.MinDeadline, other.MinDeadline), min(s.MinRetention, other.MinRetention), min(s.MinCreatedAt, other.MinCreatedAt)}
 }
 
-// SerializeTokenSummary serializes a TokenSummary.
+// SerializeTokenSummary serializes a TokenSummary. Before cluster version 2 a decoder estimates MinCreatedAt, which is
+// too late if the tokens have different retentions.
 func SerializeTokenSummary(c *codec.Coder, s *TokenSummary) {
 	serializeTokenLifetime(c, &s.Latest)
 	codec.Signed(c, &s.MinDeadline, s.Latest.Deadline)
 	codec.Signed(c, &s.MinRetention, 0)
+	if c.ClusterVersion >= 2 {
+		codec.Signed(c, &s.MinCreatedAt, s.Latest.CreatedAt)
+	} else if c.IsDecoding() {
+		s.MinCreatedAt = min(s.MinDeadline-s.MinRetention, s.Latest.CreatedAt)
+	}
 }
 
 // BoundRecord is the row at TokenBoundKey. Only a global proposal writes it, and any proposal may read it (rule 17).
@@ -89,6 +95,17 @@ func scanBoundRecord(scanner RowScanner) (record BoundRecord) {
 		return false
 	})
 	return record
+}
+
+// ScanLatestHorizon returns the latest horizon of any slot, or zero.
+func ScanLatestHorizon(scanner RowScanner) (latest order.Milliseconds) {
+	scanner.Scan([]byte{RowHorizon}, []byte{RowHorizon + 1}, func(_, value []byte) bool {
+		var horizon order.Milliseconds
+		SerializeHorizon(codec.NewDecoder(value), &horizon)
+		latest = max(latest, horizon)
+		return true
+	})
+	return latest
 }
 
 // OmitDroppedTokens returns the rows of a snapshot without the tokens that its store may or may not have discarded.

@@ -40,12 +40,10 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	s.collected.dropExpiredRuns(now)
 	repairs := s.collectRepairs()
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
-	operations := command.CollectExpired(&refunds, index, now, limit)
-	operations = append(operations, command.CollectExpired(s, index, now, limit-refunds.collectedCount)...)
-	if s.tokenDelay > 0 { // Few tokens have a row in the index, so those wait until the delay has ended.
-		operations = slices.DeleteFunc(operations, command.IsTokenSweep)
-	}
-	return slices.Concat(repairs, operations, m.collectTokenBound(now.Add(-s.tokenDelay)))
+	tokenTime := now.Add(-s.tokenDelay)
+	operations := command.CollectExpiredAt(&refunds, index, now, tokenTime, limit)
+	operations = append(operations, command.CollectExpiredAt(s, index, now, tokenTime, limit-refunds.collectedCount)...)
+	return slices.Concat(repairs, operations, m.collectTokenBound(tokenTime))
 }
 
 // CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond
@@ -66,7 +64,7 @@ func (m *Machine) ListImportedSlots(owner slotmap.PartitionID) slotmap.Table {
 
 // collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
 func (m *Machine) collectTokenBound(now order.Timestamp) []command.Operation {
-	operation, isDue := command.CompileTokenBound(m.store.ListTokenSummaries(), now)
+	operation, isDue := command.CompileTokenBound(m.sweep.addClockRefresh(m.store.ListTokenSummaries(), now), now)
 	if !isDue || now.Sub(m.sweep.boundCollectedAt).Abs() <= tokenBoundInterval {
 		return nil
 	}
@@ -97,6 +95,7 @@ type sweepState struct {
 	boundCollectedAt order.Timestamp
 	tokenClock       tokenClock
 	tokenDelay       time.Duration // of tokenClock behind now
+	tokenRetention   time.Duration // of the last UpdateTokenClock
 	elapsedSearch    command.ElapsedSearch
 	garbageSearch    command.GarbageSearch
 

@@ -35,7 +35,8 @@ type segmentState struct {
 	recordCount uint64
 }
 
-func (s *segmentState) serializeFields(c *codec.Coder) {
+func (s *segmentState) serializeFields(c *codec.Coder, formatVersion uint8) {
+	c.ClusterVersion = uint8(formats.TokenManifest.FindClusterVersion(formatVersion))
 	codec.Signed(c, &s.end, 0)
 	rowformat.SerializeTokenSummary(c, &s.summary)
 	codec.Unsigned(c, &s.fileSize)
@@ -47,8 +48,9 @@ func (s *segment) buildKey() []byte {
 }
 
 func (s *segment) buildWrite() Write {
-	encoder := codec.NewEncoder([]byte{formats.TokenManifest.SelectVersion(version.GetActive())})
-	s.serializeFields(encoder)
+	formatVersion := formats.TokenManifest.SelectVersion(version.GetActive())
+	encoder := codec.NewEncoder([]byte{formatVersion})
+	s.serializeFields(encoder, formatVersion)
 	return Write{Key: string(s.buildKey()), Value: encoder.GetBytes()}
 }
 
@@ -106,7 +108,7 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 		}
 		s = t.newSegment(binary.BigEndian.Uint64(key[1:]))
 		decoder := codec.NewDecoder(value[1:])
-		s.serializeFields(decoder)
+		s.serializeFields(decoder, value[0])
 		t.segments[s.end], t.lastSegmentNumber, err = s, s.number, decoder.Finish()
 		return err == nil
 	})

@@ -165,7 +165,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		visit(binary.BigEndian.AppendUint64(from, 1), []byte{formats.TokenManifest.SelectVersion(formats.MaxCluster) + 1})
 		return nil
 	})
-	testutil.RequireError(t, err, "unsupported format version: the token table has version 2")
+	testutil.RequireError(t, err, "unsupported format version: the token table has version 3")
 }
 
 // BenchmarkHourOfTokens needs -benchtime 1x.

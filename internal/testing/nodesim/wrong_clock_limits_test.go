@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -39,11 +38,7 @@ func requireTokenSurvives(t *testing.T, applyFault func(p procedure, skew time.D
 				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
 				applyFault(p, skew)
 				p.requireStoredKeys(p.Sites[0][0])
-				if err := p.checkReply("-2", "-4", payment...); skew == 0 {
-					testutil.RequireNoError(t, err)
-				} else {
-					knownissue.ExpectFailure(t, func() error { return err })
-				}
+				testutil.RequireNoError(t, p.checkReply("-2", "-4", payment...))
 			})
 		})
 	}
@@ -86,8 +81,6 @@ func TestAcceptTimeKeepsUnixTimeOfImportedDeadline(t *testing.T) {
 		stepClocks(step, p.ListMachines()...)
 		p.acceptTime(step)
 		p.waitForReply(m, expected, "EXPIRETIME", "written")
-		knownissue.ExpectFailure(t, func() error {
-			return p.checkReply(expected, fmt.Sprint(deadline+int64(step.Seconds())), "EXPIRETIME", "imported")
-		})
+		testutil.RequireNoError(t, p.checkReply(expected, fmt.Sprint(deadline+int64(step.Seconds())), "EXPIRETIME", "imported"))
 	})
 }
