@@ -81,7 +81,7 @@ var refundMutations = []mutation{
 		"Value: value, Tombstone: e.Tombstone,", "Value: value,",
 		"command.TestRefundDoesNotOutliveItsCounter"},
 	{"rule T10: a backup keeps a refund that a tombstone drops", "command/tombstone.go",
-		"deadline <= rowformat.ScanRecord(snapshot, counter).Tombstone", "false",
+		"return deadline <= counter.Tombstone || version.GetActive() >= 2 && isEndedAfter(&counter, lowestDeadline)", "return version.GetActive() == 0 && counter.HasValue",
 		"command.TestResultOfExpiryIsIndependentOfTheOrderOfRemovals"},
 	{"rule T10: a released log leaves tombstones", "command/expiry.go",
 		"!x.usesLegacyRules && e.HasValue", "e.HasValue",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -68,6 +69,8 @@ func (x *executor) sweepCollection(e *entry, garbageKey []byte, garbage rowforma
 	defer x.collections.closeHandles(0)
 	if h.store.isUncharged = true; isDeleted {
 		err = cmp.Or(err, h.getCollection().RemoveAll())
+	} else if set, isSortedSet := h.getCollection().(*collection.SortedSet); isSortedSet && x.GetClusterVersion() >= 2 {
+		set.DeferLongMembers()
 	}
 	if err = cmp.Or(err, h.getCollection().SweepGarbage(slotBudget), x.saveHandle(h, tracked)); !isDeleted {
 		e.Value, e.isDirty = tracked.descriptor, true

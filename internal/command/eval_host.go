@@ -24,13 +24,13 @@ const (
 )
 
 // scriptLimits are the limits that depend on the cluster version.
-type scriptLimits struct{ stepCount, keyCount, argumentCount int }
+type scriptLimits struct{ stepCount, keyCount, argumentCount, exactRehashBytes int }
 
 func (x *executor) getScriptLimits() scriptLimits {
 	if x.GetClusterVersion() < 2 {
 		return scriptLimits{stepCount: 1_000_000, keyCount: 8192, argumentCount: math.MaxInt}
 	}
-	return scriptLimits{stepCount: 5_000_000, keyCount: 32_768, argumentCount: maxScriptArguments}
+	return scriptLimits{stepCount: 5_000_000, keyCount: 32_768, argumentCount: maxScriptArguments, exactRehashBytes: maxScriptMemoryBytes / 4}
 }
 
 var (
@@ -123,7 +123,9 @@ func (x *executor) runScript(cached *cachedScript, compiled *script.Script, keys
 	}
 	reply, err = h.runner.RunScript(nil, compiled, &script.Invocation{
 		Keys: keys, Arguments: arguments, Host: h, Seed: seed + uint64(total.Steps),
-		Limits: script.Limits{Steps: h.limits.stepCount - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth},
+		Limits: script.Limits{
+			Steps: h.limits.stepCount - total.Steps, MemoryBytes: maxScriptMemoryBytes - total.MemoryBytes, CallDepth: maxScriptCallDepth, ExactRehashBytes: h.limits.exactRehashBytes,
+		},
 	})
 	usage := h.runner.GetUsage()
 	total.Steps += usage.Steps

@@ -36,7 +36,7 @@ var errRefundBacklog = errors.New("the refunds exceed maxDueRefunds")
 
 // expireEntry removes a record that is past its deadline, and applies its refunds.
 func (x *executor) expireEntry(e *entry) {
-	refunds, deadline := e.Refunds, e.Deadline
+	refunds, deadline, lowestDeadline := e.Refunds, e.Deadline, e.GetLowestDeadline()
 	if !x.usesLegacyRules && e.HasValue {
 		e.Tombstone, x.refundCount = max(e.Tombstone, deadline), x.refundCount+len(refunds)
 	}
@@ -48,8 +48,22 @@ func (x *executor) expireEntry(e *entry) {
 		return
 	}
 	for _, refund := range refunds {
-		x.applyRefund(refund, deadline, false)
+		if refund.IsBound() || x.GetClusterVersion() < 2 || !x.mayHaveEndedLater(refund.Counter, lowestDeadline, deadline) {
+			x.applyRefund(refund, deadline, false)
+		}
 	}
+}
+
+// mayHaveEndedLater is isEndedAfter for the counter of an unbound refund, whose key has these deadlines.
+func (x *executor) mayHaveEndedLater(counterKey []byte, lowestDeadline, deadline order.Milliseconds) bool {
+	counter := x.loadCounter(counterKey, deadline)
+	return counter != nil && isEndedAfter(&counter.Record, lowestDeadline)
+}
+
+// isEndedAfter reports whether counter is absent, and expired at or after lowestDeadline. An unbound refund of a key
+// with that lowest deadline then does not recreate it, as after a binding (rule T10).
+func isEndedAfter(counter *rowformat.Record, lowestDeadline order.Milliseconds) bool {
+	return !counter.HasValue && counter.Tombstone >= max(lowestDeadline, 1)
 }
 
 // expireImmediately removes a record as DEL does, and applies its refunds to the present counters.

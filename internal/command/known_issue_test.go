@@ -31,17 +31,3 @@ func TestGroupBeyondTheWorkLimitIsMoved(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, func() error { return checkLimitRefusal(t, d.runSource(test.batch), ":1", "16 MiB") })
 }
-
-// The hold ends 100 ms before its counter, so its refund should end with that.
-func TestUnboundRefundOfALaterCounterDoesNotRecreateIt(t *testing.T) {
-	d := newUnboundDatabase(t)
-	d.runScript("above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4")
-	d.bindRefunds()
-	d.runScript("above 0s \n SET {s}stock 6 PX 1100 \n above 30s \n advance 2s \n GET {s}stock => nil \n advance 40s \n sweep \n GET {s}hold => nil")
-	knownissue.ExpectFailure(t, func() error {
-		if stock := d.runLine("GET {s}stock"); stock != "nil" {
-			return fmt.Errorf("the counter is %s, expected it to stay absent", stock)
-		}
-		return nil
-	})
-}

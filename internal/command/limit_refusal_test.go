@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkLimitRefusal returns an error if reply contains limitText. It fails the test for any other reply but expected.
@@ -27,14 +27,32 @@ func TestRangeRemovalOfLongMembersIsWithinWorkLimit(t *testing.T) {
 		database.runCommand([][]byte{[]byte("ZADD"), []byte("z"), []byte(strconv.Itoa(index)), []byte(strings.Repeat(fmt.Sprintf("%02d", index), 1<<19))})
 	}
 	database.runScript("ZCARD z => :13")
-	knownissue.ExpectFailure(t, func() error {
-		if err := checkLimitRefusal(t, database.runLine("ZREMRANGEBYRANK z 1 11"), ":11", "exceeds the limit"); err != nil {
-			database.runScript("ZCARD z => :13\nZREMRANGEBYRANK z 1 4 => :4\nDEL z => :1")
-			return err
-		}
-		database.runScript("ZCARD z => :2")
-		return nil
-	})
+	database.version = fourthReleaseVersion
+	if checkLimitRefusal(t, database.runLine("ZREMRANGEBYRANK z 1 11"), ":11", "exceeds the limit") == nil {
+		t.Fatal("the removal is within the limit of cluster version 1")
+	}
+	database.version = 0
+	database.runScript("ZCARD z => :13\nZREMRANGEBYRANK z 1 11 => :11\nZCARD z => :2")
+	database.verifyPages()
+	database.sweepPages()
+	database.verifyPages()
+}
+
+func TestLongMembersOfARemovedRangeCanBeAddedBeforeTheSweep(t *testing.T) {
+	const memberCount = 600
+	database := newDatabase(t)
+	buildMember := func(index int) string { return strings.Repeat(fmt.Sprintf("%04d", index), 1+index%3*(8<<10)) }
+	for index := range memberCount {
+		database.runScript(fmt.Sprintf("ZADD z %d %s => :1", index, buildMember(index)))
+	}
+	database.runScript("ZREMRANGEBYRANK z 2 596 => :595\nZREMRANGEBYRANK z 2 2 => :1")
+	readded, removed := buildMember(2), buildMember(596)
+	database.runScript("ZSCORE z " + readded + " => nil\nZADD z 2 " + readded + " => :1")
+	for range 2 {
+		database.verifyPages()
+		database.runScript("ZCARD z => :5\nZSCORE z " + readded + " => \xffd$1 2\nZSCORE z " + removed + " => nil")
+		database.sweepPages()
+	}
 }
 
 func TestReplacingKeysOfFullLuaTableIsWithinStepLimit(t *testing.T) {
@@ -54,5 +72,5 @@ func TestReplacingKeysOfFullLuaTableIsWithinStepLimit(t *testing.T) {
 	if reply := replaceKeys("1100"); reply != ":1100" {
 		t.Fatalf("keyCount 1100: reply %q, expected :1100", reply)
 	}
-	knownissue.ExpectFailure(t, func() error { return checkLimitRefusal(t, replaceKeys("1024"), ":1024", "allocations") })
+	testutil.RequireNoError(t, checkLimitRefusal(t, replaceKeys("1024"), ":1024", "allocations"))
 }

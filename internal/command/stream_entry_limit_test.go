@@ -1,18 +1,22 @@
 package command_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 func TestStreamEntryOfDocumentedSizeIsAccepted(t *testing.T) {
-	knownissue.ExpectFailure(t, func() error {
-		if reply := newDatabase(t).runLine("XADD stream 1-1 f " + strings.Repeat("v", 1<<20-1)); reply != "1-1" {
-			return errors.New(reply)
-		}
-		return nil
-	})
+	d, value := newDatabase(t), strings.Repeat("v", 1<<20-1)
+	d.runScript("XADD stream 1-1 f " + value + " => 1-1")
+	if reply := d.runLine("XRANGE stream - +"); !strings.Contains(reply, value) {
+		t.Fatalf("XRANGE replied %.80q, expected the value", reply)
+	}
+	const limitText = "exceeds the limit of 1048576 bytes"
+	if reply := d.runLine("XADD stream 1-2 ff " + value); !strings.Contains(reply, limitText) {
+		t.Fatalf("an entry of 1 MiB and a byte got %.80q, expected %q", reply, limitText)
+	}
+	d.version = fourthReleaseVersion
+	if reply := d.runLine("XADD stream 1-2 f " + value); !strings.Contains(reply, limitText) {
+		t.Fatalf("under cluster version 1 the entry got %.80q, expected %q", reply, limitText)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -156,15 +157,17 @@ func buildTombstoneSweeps(indexKeys [][]byte, condition registry.Option) (operat
 func ApplyTombstones(snapshot rowformat.RowScanner, legacyDelay time.Duration, keepsVoidRefunds bool) rowformat.ScanFunc {
 	// No tombstone is at or after bound, so most refunds need no lookup of their counter.
 	bound := maxTombstone
-	isDropped := func(deadline order.Milliseconds, counter []byte) bool {
-		if keepsVoidRefunds || deadline == 0 || deadline >= bound {
+	isDropped := func(stored *rowformat.Record, counterKey []byte) bool {
+		deadline, lowestDeadline := stored.Deadline, stored.GetLowestDeadline()
+		if keepsVoidRefunds || deadline == 0 || lowestDeadline >= bound {
 			return false
 		}
-		if rowformat.FindFirstRow(snapshot, buildTombstoneBound(deadline), buildTombstoneBound(bound)) == nil {
-			bound = deadline
+		if rowformat.FindFirstRow(snapshot, buildTombstoneBound(lowestDeadline), buildTombstoneBound(bound)) == nil {
+			bound = lowestDeadline
 			return false
 		}
-		return deadline <= rowformat.ScanRecord(snapshot, counter).Tombstone
+		counter := rowformat.ScanRecord(snapshot, counterKey)
+		return deadline <= counter.Tombstone || version.GetActive() >= 2 && isEndedAfter(&counter, lowestDeadline)
 	}
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		snapshot.Scan(from, to, func(storageKey, value []byte) bool {
@@ -174,7 +177,7 @@ func ApplyTombstones(snapshot rowformat.RowScanner, legacyDelay time.Duration, k
 				return visit(storageKey, value)
 			}
 			stored.DelayLegacyDeadline(order.ConvertDuration(legacyDelay))
-			stored.Refunds = slices.DeleteFunc(stored.Refunds, func(r rowformat.StoredRefund) bool { return !r.IsBound() && isDropped(stored.Deadline, r.Counter) })
+			stored.Refunds = slices.DeleteFunc(stored.Refunds, func(r rowformat.StoredRefund) bool { return !r.IsBound() && isDropped(&stored, r.Counter) })
 			stored.Tombstone = 0
 			return stored.IsEmpty() || visit(storageKey, stored.AppendTo(nil))
 		})

@@ -12,7 +12,12 @@ The writer moves that pass back when it stores an unbound refund, which covers i
 **Cost.** The sweeping replica reads all records once after each start, 4,096 in each sweep. The writer decodes each record with refunds.
 A refund that is bound this way is cancelled when its counter is deleted or expires, and no longer recreates it.
 
-**What remains.** The earlier rules hold until the pass reaches a key, and for a refund whose counter is missing. Creating that counter would make a later import of it fail.
+**Refunds that the pass has not bound.** It has yet to reach some, and skips those whose counter is missing, since creating that would make a later import of it fail. Such a refund still recreated a counter that had ended after its key.
+Under cluster version 2 it now creates no counter whose tombstone is at or after the key's lowest possible deadline. A backup omits it likewise.
+So each result is that of the true order or of a binding, which the sweep may make whenever the counter exists: the refund ends with that counter, or goes to its successor.
 
-**Tests.** `TestSweepBindsRefundsAfterTheFinalization`. `TestIndistinguishableRunsRecreateNoCounterAfterTheBinding` replaces the test that passed by showing two runs of which one had to be wrong.
+A first attempt applied the refund as of the lowest deadline. That also dropped the refunds to a counter that a client had set again, and failed four tests such as `TestTombstoneThatAppearsDuringAHoldDropsNoRefund`.
+A record without a value that holds the incarnation would bind every refund, but nothing removes it if the hold is confirmed, and backups omit such records.
+
+**Tests.** `unbound_refund_test.go` and `TestSweepBindsRefundsAfterTheFinalization`. `TestIndistinguishableRunsRecreateNoCounterAfterTheBinding` replaces the test that passed by showing two runs of which one had to be wrong.
 Its first draft compared them with right clocks. But with a lower end 30 s behind, clients still read a counter that right clocks have ended, and a new `ONEXPIRE` would bind to it too.

@@ -102,9 +102,13 @@ func (b *base) hasFailed() bool { return b.forest.GetError() != nil }
 
 // insertEntry is btree.Tree.Insert with the checks of the limits.
 func (b *base) insertEntry(tree *btree.Tree, key btree.Key, value []byte) error {
+	return b.insertLimitedEntry(tree, key, value, rowformat.MaxValueBytes)
+}
+
+func (b *base) insertLimitedEntry(tree *btree.Tree, key btree.Key, value []byte, maxValueBytes int) error {
 	switch {
 	case b.hasFailed():
-	case max(len(key.Name), len(value)) > rowformat.MaxValueBytes:
+	case len(key.Name) > rowformat.MaxValueBytes || len(value) > maxValueBytes:
 		return ErrTooLarge
 	case tree.GetCount() == btree.MaxEntryCount:
 		return ErrFull

@@ -139,16 +139,23 @@ func (s *SortedSet) ScanMembers(cursor uint64, count int, visit func(member []by
 // SweepGarbage frees the pages and stale index entries of about slotBudget removed members, exceeding it by at most one
 // page. It changes no member.
 func (s *SortedSet) SweepGarbage(slotBudget int) error {
-	index := s.getMemberIndex()
-	s.forest.SweepGarbage(slotBudget, func(kind btree.Kind, removed btree.Entry) {
-		if hasStaleEntries := index.GetCount() > s.GetCount(); kind != btree.KindKey64 || !hasStaleEntries {
-			return
-		}
-		if member := removed.LoadName(); s.seekMember(member) {
-			if _, isLive := s.getScoreTree().SeekKey(s.buildScoreKey(index.GetEntry(), member)); !isLive {
-				index.Remove()
-			}
-		}
-	})
+	s.forest.SweepGarbage(slotBudget, s.removeStaleEntry)
 	return s.forest.GetError()
 }
+
+// removeStaleEntry removes the index entry of a detached entry, unless its member has been added again.
+func (s *SortedSet) removeStaleEntry(kind btree.Kind, removed btree.Entry) {
+	index := s.getMemberIndex()
+	if hasStaleEntries := index.GetCount() > s.GetCount(); kind != btree.KindKey64 || !hasStaleEntries {
+		return
+	}
+	if member := removed.LoadName(); s.seekMember(member) {
+		if _, isLive := s.getScoreTree().SeekKey(s.buildScoreKey(index.GetEntry(), member)); !isLive {
+			index.Remove()
+		}
+	}
+}
+
+// DeferLongMembers makes RemoveRange leave long members to SweepGarbage, and that count their bytes, until the next Open.
+// Removing a member from the index loads it twice. It needs cluster version 2.
+func (s *SortedSet) DeferLongMembers() { s.forest.DeferLongNames() }

@@ -121,5 +121,6 @@ func (s *SortedSet) RemoveRange(ranks Range) error {
 			s.reportUnindexedMember()
 		}
 	})
-	return s.SweepGarbage(min(ranks.GetCount(), inlineSweepBudget))
+	s.forest.SweepShortEntries(min(ranks.GetCount(), inlineSweepBudget), s.removeStaleEntry)
+	return s.forest.GetError()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // Stream is a log of entries with increasing IDs, and its consumer groups. journal/design/streams.md has the format.
@@ -123,11 +124,31 @@ func decodeEntryID(entry btree.Entry) StreamID {
 	return id
 }
 
+// maxWordLengthsBytes is what the encoded lengths of an entry's fields and values may add to rowformat.MaxValueBytes.
+const maxWordLengthsBytes = 64 << 10
+
+// getMaxEncodedBytes returns the limit on the encoding of words, which is negative if they exceed rowformat.MaxValueBytes.
+func getMaxEncodedBytes(words [][]byte) int {
+	byteCount := 0
+	for _, word := range words {
+		byteCount += len(word)
+	}
+	if byteCount > rowformat.MaxValueBytes {
+		return -1
+	}
+	return rowformat.MaxValueBytes + maxWordLengthsBytes
+}
+
 // AppendEntry adds an entry, whose ID must be above those of all others, and creates the stream unless it exists.
 func (s *Stream) AppendEntry(entry StreamEntry) error {
+	return s.AppendLimitedEntry(entry, getMaxEncodedBytes(entry.Words))
+}
+
+// AppendLimitedEntry is AppendEntry with a limit on the encoded entry, which is rowformat.MaxValueBytes under cluster version 1.
+func (s *Stream) AppendLimitedEntry(entry StreamEntry, maxEncodedBytes int) error {
 	tree := s.getEntryTree()
 	tree.SeekRank(tree.GetCount())
-	if err := s.insertEntry(tree, s.buildEntryKey(entry.ID), encodeValue(s, &entry.Words, serializeWords)); err != nil {
+	if err := s.insertLimitedEntry(tree, s.buildEntryKey(entry.ID), encodeValue(s, &entry.Words, serializeWords), maxEncodedBytes); err != nil {
 		return err
 	}
 	s.SetHeader(StreamHeader{entry.ID, s.header.MaxDeletedID, max(s.header.AddedCount, s.header.AddedCount+1)})

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // StreamContent is a whole stream, for exports and imports. Its encoding is the MemberList of that type.
@@ -101,7 +100,7 @@ func (content *StreamContent) NormalizeContent() (err error) {
 			return fmt.Errorf("entry ID %v must be above 0-0, and at most the stream's last ID %v", entry.ID, content.LastID)
 		case len(entry.Words) == 0 || len(entry.Words)%2 != 0:
 			return fmt.Errorf("entry %v needs at least one field, and a value for each", entry.ID)
-		case len(encodeValue(&buffers, &entry.Words, serializeWords)) > rowformat.MaxValueBytes:
+		case len(encodeValue(&buffers, &entry.Words, serializeWords)) > getMaxEncodedBytes(entry.Words):
 			return fmt.Errorf("entry %v: %w", entry.ID, ErrTooLarge)
 		}
 	}

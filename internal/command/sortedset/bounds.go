@@ -95,6 +95,9 @@ func (k boundKind) runCount(tx registry.Transaction, arguments [][]byte) error {
 func (k boundKind) runRemove(tx registry.Transaction, arguments [][]byte) error {
 	set, ranks, err := k.openRange(tx, arguments[1], arguments[2], arguments[3])
 	if err == nil {
+		if tx.GetClusterVersion() >= 2 {
+			set.DeferLongMembers()
+		}
 		err = set.RemoveRange(ranks)
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var (
@@ -76,8 +77,10 @@ func (c *call) runAdd(arguments [][]byte) error {
 		return nil
 	}
 	id, err := requested.resolveID(c.stream.GetHeader().LastID, c.tx.GetUnixTime())
-	if err == nil {
-		err = c.stream.AppendEntry(collection.StreamEntry{ID: id, Words: words})
+	if entry := (collection.StreamEntry{ID: id, Words: words}); err == nil && c.tx.GetClusterVersion() >= 2 {
+		err = c.stream.AppendEntry(entry)
+	} else if err == nil {
+		err = c.stream.AppendLimitedEntry(entry, rowformat.MaxValueBytes)
 	}
 	if err == nil {
 		c.writeID(id)

@@ -99,12 +99,12 @@ func FindFirstRow(scanner RowScanner, from, to []byte) (first []byte) {
 	return first
 }
 
-// ScanRecord returns the deadline, the tombstone and the incarnation of key, in a record without other fields.
+// ScanRecord returns HasValue, the deadline, the tombstone and the incarnation of key, in a record without other fields.
 func ScanRecord(snapshot RowScanner, key []byte) (found Record) {
 	storageKey := AppendRecordKey(nil, key, order.HashKey(key))
 	snapshot.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
 		if stored := (Record{}); stored.DecodeRecord(value) == nil {
-			found = Record{Deadline: stored.Deadline, Tombstone: stored.Tombstone, Incarnation: stored.Incarnation}
+			found = Record{HasValue: stored.HasValue, Deadline: stored.Deadline, Tombstone: stored.Tombstone, Incarnation: stored.Incarnation}
 		}
 		return false
 	})

@@ -78,7 +78,9 @@ func (m *Machine) findTokenStartLimit(elapsed time.Duration) order.Timestamp {
 // Otherwise the clock of the next process would continue from an older time, for as long as that token's retention.
 func (s *sweepState) addClockRefresh(summaries []rowformat.TokenSummary, tokenTime order.Timestamp) []rowformat.TokenSummary {
 	oldest := order.ConvertTimestamp(tokenTime.Add(-s.tokenRetention))
-	isOld := func(summary rowformat.TokenSummary) bool { return summary.MinCreatedAt < int64(oldest)-rowformat.AgeMargin.Milliseconds() }
+	isOld := func(summary rowformat.TokenSummary) bool {
+		return summary.MinCreatedAt < int64(oldest)-rowformat.AgeMargin.Milliseconds()
+	}
 	if s.tokenRetention == 0 || !slices.ContainsFunc(summaries, isOld) || order.ConvertTimestamp(s.readReachedTokenTime(s.tokenRetention)) >= oldest {
 		return summaries
 	}

@@ -58,6 +58,8 @@ type pageCache struct {
 	// pagesByNumber indexes pages[unindexedPageCount:].
 	pagesByNumber map[uint64]*page
 	bodyBuffer    [maxBodyBytes]byte
+	// defersLongNames is set by Forest.DeferLongNames.
+	defersLongNames bool
 	// err is the first failure.
 	err error
 }
@@ -70,7 +72,7 @@ func (c *pageCache) resetCache(store Store) {
 		c.pages = append([]*page(nil), c.pages[:maxRetainedPageCount]...)
 	}
 	c.store, c.pages, c.pagesByNumber, c.err = store, c.pages[:0], nil, nil
-	c.generation, c.lastNumber, c.lastStoredNumber, c.pageCount = Generation{}, 0, 0, 0
+	c.generation, c.lastNumber, c.lastStoredNumber, c.pageCount, c.defersLongNames = Generation{}, 0, 0, 0, false
 }
 
 func (c *pageCache) recordError(err error) {

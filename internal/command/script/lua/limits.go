@@ -19,6 +19,9 @@ type Limits struct {
 	Steps       int // the maximum of Usage.Steps
 	MemoryBytes int // the maximum of Usage.MemoryBytes
 	CallDepth   int // the maximum number of active calls; a tail call adds none
+	// ExactRehashBytes, unless zero, is the memory for rebuilding tables with removed keys at the sizes that they have in Redis.
+	// Beyond it they get spare entries, since a full table is otherwise rebuilt for each key that replaces another.
+	ExactRehashBytes int
 }
 
 var noLimits = Limits{Steps: math.MaxInt, MemoryBytes: math.MaxInt}

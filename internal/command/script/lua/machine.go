@@ -27,6 +27,7 @@ type Machine struct {
 	limits          Limits
 	remainingSteps  int
 	remainingMemory int
+	rehashedBytes   int    // counts toward Limits.ExactRehashBytes
 	pendingError    *Error // set while a Lua error unwinds the stack
 
 	globals         *Table
@@ -75,7 +76,7 @@ func NewMachine() *Machine {
 }
 
 func (m *Machine) setLimits(limits Limits) {
-	m.limits, m.remainingSteps, m.remainingMemory = limits, limits.Steps, limits.MemoryBytes
+	m.limits, m.remainingSteps, m.remainingMemory, m.rehashedBytes = limits, limits.Steps, limits.MemoryBytes, 0
 }
 
 // GetGlobals returns the global table.

@@ -177,7 +177,18 @@ func (m *Machine) rehashTable(table *Table, addedKey Value) {
 			arrayLength, arrayKeyCount = 1<<bitLength, count
 		}
 	}
-	m.resizeTable(table, arrayLength, keyCount-arrayKeyCount)
+	m.resizeTable(table, arrayLength, m.addSpareEntries(table, keyCount-arrayKeyCount))
+}
+
+// addSpareEntries returns the capacity of the hash part for a rebuild of table. See Limits.ExactRehashBytes.
+func (m *Machine) addSpareEntries(table *Table, hashKeyCount int) int {
+	if m.limits.ExactRehashBytes == 0 || hashKeyCount > len(table.entries) { // The table grows.
+		return hashKeyCount
+	}
+	if m.rehashedBytes += hashKeyCount * entryMemory; m.rehashedBytes <= m.limits.ExactRehashBytes {
+		return hashKeyCount
+	}
+	return hashKeyCount + hashKeyCount/4
 }
 
 func (m *Machine) resizeTable(table *Table, arrayLength, hashCapacity int) {
