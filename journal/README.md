@@ -202,6 +202,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
+- [Where the time goes at full size](reviews/where-the-time-goes.md)
 
 ## Bugs
 
@@ -350,6 +351,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Libraries reorder bare commands, or run them unguarded](bugs/libraries-reorder-or-unguard-bare-commands.md)
 - [Default scripts of queue libraries exceed the limits](bugs/library-scripts-exceed-limits.md)
 - [A write's duplicate got another result than its first attempt](bugs/limit-error-leaves-token-open.md)
+- [Three commands within the documented limits were refused](bugs/limits-refuse-documented-commands.md)
 - [Listings were refused at a site with a node down](bugs/listing-cut-takes-two-attempts.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
@@ -408,7 +410,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Seat maps, `SCAN` and `DBSIZE` stall a partition](bugs/reads-stall-the-loop.md)
 - [A snapshot's receiver loses its log when it becomes ready](bugs/ready-receiver-loses-its-log.md)
 - [A reboot with wrong clocks repeated a token, and ended a cart's hold](bugs/reboot-with-wrong-clocks-repeats-token.md)
-- [A reboot with wrong clocks shortens `TOKEN ... EX` to the retention](bugs/reboot-with-wrong-clocks-shortens-token-ex.md)
+- [A reboot with wrong clocks shortened `TOKEN ... EX` to the retention](bugs/reboot-with-wrong-clocks-shortens-token-ex.md)
 - [A rebooted majority refuses writes, and a wrong `trust-disk` loses them](bugs/rebooted-majority-refuses-writes.md)
 - [`redis-cli --cluster info` reported 499 keys of 300](bugs/redis-cli-miscounts-keys.md)
 - [At shard addresses, redis-py reordered a pipeline with `ONCE token MSETEX`](bugs/redis-py-reorders-once-msetex.md)
@@ -538,6 +540,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The undo of a move blocked the replacement of a dead node](bugs/undone-move-blocks-repair.md)
 - [A halted replica served its wrong rows after an undone replacement](bugs/undone-move-serves-wrong-rows.md)
 - [An import refunded a hold that a damaged line had sold](bugs/unidentified-line-refunds-hold.md)
+- [An `-UNKNOWN` write followed later commands of an earlier epoch](bugs/unknown-write-follows-earlier-epoch.md)
 - [An `-UNKNOWN` write followed later commands, with right clocks](bugs/unknown-write-follows-later-commands.md)
 - [An `-UNKNOWN` write overwrote the acknowledged write pipelined behind it](bugs/unknown-write-overwrites-pipelined-write.md)
 - [An `-UNKNOWN` write can take effect after a later command](bugs/unknown-write-takes-effect-late.md)
