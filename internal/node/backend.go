@@ -12,9 +12,14 @@ type backend struct {
 	node *node
 }
 
+// readListing implements router.Options.ReadListing. The router is created before the data server.
+func (n *node) readListing(operation command.Operation, done func(reply []byte)) {
+	n.dataServer.SubmitListing(operation, done)
+}
+
 func (b backend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
 	if operation.Kind == command.KindPartitionRead && version.GetActive() >= 2 && len(b.node.views.GetPlacement().GetPartitionIDs()) > 1 && operation.ListsAllSlots() {
-		b.node.dataServer.SubmitListing(operation, done)
+		b.SubmitListing(connection, operation, done)
 	} else {
 		b.Router.SubmitFrom(connection, operation, done)
 	}

@@ -12,7 +12,7 @@ The commands that share a cut read their patterns one after another, each by a c
 ## Fix
 
 They read concurrently, with up to 128 calls for each cut. That is 64 patterns at once with two partitions, and 8 with 16.
-Further patterns wait for those calls, so a larger burst can still be refused while a node of the site is down. One call for all patterns would need replies beyond a call's 16 MiB.
+Further patterns wait for those calls. One call for all patterns would need replies beyond a call's 16 MiB.
 
 Test: `nodesim.TestConcurrentPatternsAreAnsweredWhileANodeIsDown`, in which 33 of 40 commands failed before the fix.
 
@@ -22,3 +22,12 @@ The calls went to the next site of the configuration. With that one 280 ms away 
 On real processes, whose calls have no injected delay, it took 2.2 s at 380 ms, and 0.7 s with the distances exchanged. A listing now tries the nearest site first.
 
 Test: `nodesim.TestKeyCountReadsTheNearestSiteWhileANodeIsDown`.
+
+## A third cause: calls across the wide area
+
+A cut takes three calls to each partition, of four round trips each. With the nearest site over about 200 ms away, or a larger burst of patterns, they still exceeded the deadline.
+
+A node now forwards the undivided listing on its router's open link, to the nearest site that serves the partition which its own site lacks. That site takes the cut with calls inside it.
+Only cluster version 2 forwards one. Calls still cross the wide area if that site lacks another partition too.
+
+Test: `nodesim.TestListingsAreAnsweredWhileANodeIsDownAndTheNearestSiteIsFar`, with 300 patterns at round trips of 240 and 400 ms. Both failed before the fix.

@@ -25,7 +25,7 @@ Ordinary reads and writes are not affected, nor are `SCAN`, a pattern with a has
 
 - A listing waits for the barrier and then for the cut. In the script's 15 s a connection got 143 replies instead of about 430.
 - Each cut opens four streams for each partition, and scans the stored inputs of transactions.
-- If the site's replica does not serve, three calls go to another site, of four round trips each. Above about 200 ms to the nearest site, the reply is then `-NOQUORUM`.
+- If the site's replica does not serve, [another site takes the cut](concurrent-listings-were-refused.md#a-third-cause-calls-across-the-wide-area), which adds a round trip.
 - Each distinct pattern takes one call to each partition, and a cut has up to 128 calls in flight. A review found them [sequential at first](concurrent-listings-were-refused.md).
 
 ## What remains

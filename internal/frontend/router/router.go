@@ -60,6 +60,8 @@ type Options struct {
 	Transport *transport.Transport
 	Monitor   *clock.Monitor
 	Locals    map[placement.PartitionID]Local
+	// ReadListing answers a KEYS or DBSIZE from a cut. It never blocks, and calls done once, by the operation's deadline.
+	ReadListing func(operation command.Operation, done func(reply []byte))
 }
 
 // Router implements server.Backend. It drives a core, which has no I/O, and performs the core's
@@ -70,6 +72,7 @@ type Router struct {
 	flushInterval time.Duration
 	flusher       *fiber.Fiber
 	replies       replyQueue
+	readListing   func(operation command.Operation, done func(reply []byte))
 	// hasThrottles saves ShouldRefuse the lock.
 	hasThrottles atomic.Bool
 
@@ -87,6 +90,7 @@ func New(options Options) *Router {
 		origin:        rand.Uint64(),
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
 		flusher:       fiber.NewPrioritized(),
+		readListing:   options.ReadListing,
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.core.startTime = time.Now()
@@ -223,8 +227,8 @@ func (r *Router) submitToLocalsLocked() {
 		submissions := r.core.submissions
 		r.core.submissions = r.spareSubmissions
 		r.mutex.Unlock()
-		for _, next := range submissions {
-			next.local.Submit(next.session, next.operation, next.done)
+		for index := range submissions {
+			r.submitToLocal(&submissions[index])
 		}
 		clear(submissions)
 		r.mutex.Lock()

@@ -118,3 +118,30 @@ func TestKeyCountReadsAnotherSiteBesideTransactions(t *testing.T) {
 		}
 	})
 }
+
+func TestListingsAreAnsweredWhileANodeIsDownAndTheNearestSiteIsFar(t *testing.T) {
+	for _, roundTrip := range []time.Duration{240 * time.Millisecond, 400 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			runOnEquidistantSites(t, roundTrip, func(t *testing.T, p procedure) {
+				const patternCount = 300
+				p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+				p.Sites[2][1].SetPaused(true)
+				defer p.Sites[2][1].SetPaused(false)
+				time.Sleep(5 * time.Second)
+				if reply := p.runCommand(p.Sites[2][0], "DBSIZE"); reply != "2" {
+					t.Errorf("DBSIZE replies %q, expected 2", reply)
+				}
+				var running sync.WaitGroup
+				for index := range patternCount {
+					running.Go(func() {
+						pattern := fmt.Sprint("?[ab", index, "]?")
+						if reply := p.runCommand(p.Sites[2][0], "KEYS", pattern); strings.Count(reply, "{") != 2 {
+							t.Errorf("KEYS %s replies %q, expected 2 keys", pattern, reply)
+						}
+					})
+				}
+				running.Wait()
+			})
+		})
+	}
+}
