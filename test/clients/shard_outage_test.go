@@ -1,10 +1,8 @@
 package clients
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 )
@@ -15,10 +13,5 @@ func TestNodeRedisClusterKeepsShardChannelAfterOutage(t *testing.T) {
 	nodes := cluster.GetFile().Nodes
 	output := runNodeScript(t, "shard_outage.js", "node-redis-cluster", nodes[0].ClientAddress,
 		nodes[len(nodes)-1].ClientAddress, clustertest.BuildExecutable(t), cluster.GetDataDirectory())
-	knownissue.ExpectIntermittentFailure(t, func() error {
-		if output != "" {
-			return errors.New(output)
-		}
-		return nil
-	})
+	requireNoOutput(t, output)
 }

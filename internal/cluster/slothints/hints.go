@@ -93,7 +93,10 @@ func (s *Service) publishLayout() server.Layout {
 	s.layoutMutex.Lock()
 	defer s.layoutMutex.Unlock()
 	v := s.Views.Load()
-	current := server.Layout{Cluster: v.Cluster, Placement: v.Placement, Slots: s.Router.GetSlotTable(), Unserved: s.Router.ListInterruptedPartitions()}
+	current := server.Layout{
+		Cluster: v.Cluster, Placement: v.Placement, Slots: s.Router.GetSlotTable(),
+		Unserved: s.Router.ListInterruptedPartitions(), Unreachable: s.Router.ListUnreachablePartitions(),
+	}
 	if !current.IsEqual(s.publishedLayout) {
 		s.Server.Reconfigure(current)
 		s.publishedLayout = current

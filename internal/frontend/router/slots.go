@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -72,6 +73,16 @@ func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 		}
 	}
 	return interrupted
+}
+
+// ListUnreachablePartitions returns those of ListInterruptedPartitions whose node at this site is unreachable.
+func (r *Router) ListUnreachablePartitions() []slotmap.PartitionID {
+	defer r.unlockCore()
+	c := r.lockCore()
+	return slices.DeleteFunc(c.listInterruptedPartitions(), func(id slotmap.PartitionID) bool {
+		l := c.ownSiteRoutes[id].link
+		return l == nil || l.isReachable
+	})
 }
 
 // ProbeSite opens the links to the other nodes of this site, so that ListInterruptedPartitions learns of their failures.

@@ -19,19 +19,21 @@ type Layout struct {
 	Slots slotmap.Table
 	// Unserved lists partitions whose node clients should leave.
 	Unserved []placement.PartitionID
+	// Unreachable lists those of Unserved whose node does not answer this one.
+	Unreachable []placement.PartitionID
 }
 
 // IsEqual compares Cluster and Placement by identity.
 func (l Layout) IsEqual(other Layout) bool {
 	return l.Cluster == other.Cluster && l.Placement == other.Placement && slices.Equal(l.Slots, other.Slots) &&
-		slices.Equal(l.Unserved, other.Unserved)
+		slices.Equal(l.Unserved, other.Unserved) && slices.Equal(l.Unreachable, other.Unreachable)
 }
 
 // siteView is this node's site as cluster clients see it. It is immutable.
 type siteView struct {
 	// masters are the serving nodes that have a shard address, at that address. If there are any, they have all slots.
 	masters []shard
-	// servingNodes are at their client addresses. It is not empty.
+	// servingNodes are at their client addresses. While no node serves, all reachable ones count as serving. It is not empty.
 	servingNodes []shard
 	// ownedSlots are those of this node's partitions.
 	ownedSlots slotmap.Table
@@ -46,11 +48,18 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
 	view := &siteView{ownedSlots: ownedSlots[self], hasSeveralNodes: len(l.Placement.GetSiteNodes(site)) > 1}
+	excluded := l.Unserved
+	isShown := func(id config.NodeID) bool {
+		return len(ownedSlots[id]) > 0 &&
+			slices.ContainsFunc(l.Placement.GetPartitions(id), func(id placement.PartitionID) bool { return !slices.Contains(excluded, id) })
+	}
+	// No other master would serve either, and node-redis loses its shard channels when it moves to one that does not.
+	if !slices.ContainsFunc(l.Placement.GetSiteNodes(site), isShown) {
+		excluded = l.Unreachable
+	}
 	var unassignedSlots slotmap.Table
 	for _, id := range l.Placement.GetSiteNodes(site) {
-		node := &l.Cluster.Nodes[id]
-		isServing := len(ownedSlots[id]) > 0 &&
-			slices.ContainsFunc(l.Placement.GetPartitions(id), func(id placement.PartitionID) bool { return !slices.Contains(l.Unserved, id) })
+		node, isServing := &l.Cluster.Nodes[id], isShown(id)
 		if isServing {
 			view.servingNodes = append(view.servingNodes, l.buildShard(id, node.ClientAddress, nil))
 		}

@@ -1,13 +1,11 @@
 package server
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // When its master changes, node-redis's cluster client sends SSUBSCRIBE only once, which fails without a majority.
@@ -21,12 +19,13 @@ func TestMasterIsUnchangedWhileNoNodeOfSiteServes(t *testing.T) {
 	}
 	expected := getMaster(0)
 	layout.Unserved = []placement.PartitionID{0, 1}
-	knownissue.ExpectFailure(t, func() error {
-		for self := range config.NodeID(nodeCount) {
-			if master := getMaster(self); master != expected {
-				return fmt.Errorf("node %d shows node %d as the master; expected node %d, as before the outage", self, master, expected)
-			}
+	for self := range config.NodeID(nodeCount) {
+		if master := getMaster(self); master != expected {
+			t.Errorf("node %d shows node %d as the master; expected node %d, as before the outage", self, master, expected)
 		}
-		return nil
-	})
+	}
+	layout.Unreachable = layout.Placement.GetPartitions(expected)
+	if survivor := 1 - expected; getMaster(survivor) != survivor {
+		t.Errorf("node %d shows the unreachable node %d as the master; expected itself", survivor, expected)
+	}
 }

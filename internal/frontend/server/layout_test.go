@@ -39,7 +39,7 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 		"no node serving":       {nil, []placement.PartitionID{0, 1, 2, 3}, []int{16384}, []config.NodeID{2}},
 	} {
 		layout := newShardedLayout(transporttest.NewConfig(1, 4))
-		layout.Slots, layout.Unserved = test.slots, test.unserved
+		layout.Slots, layout.Unserved, layout.Unreachable = test.slots, test.unserved, test.unserved
 		view := layout.buildView(2)
 		var slotCounts []int
 		for _, master := range view.masters {
