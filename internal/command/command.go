@@ -53,6 +53,10 @@ type Operation struct {
 	HasScript bool
 	// IsMultiSlot means that the keys and the token are in several slots, and that SplitRead must not divide them. It is not coded.
 	IsMultiSlot bool
+	// IsPublication means that the operation has IsMultiSlot, and that its only keys are the channels that it publishes on. It is not coded.
+	IsPublication bool
+	// IsConfined means that ConfineListing has confined the operation to Slot. It is not coded.
+	IsConfined bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.

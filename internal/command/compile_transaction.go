@@ -144,7 +144,9 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}
 	for firstKey := range compiled.iterateKeys() {
-		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
+		operation, err := compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
+		operation.IsPublication = operation.IsMultiSlot && compiled.added.channels.areKeys
+		return operation, err
 	}
 	if slices.ContainsFunc(t.specs, isScriptCommand) {
 		return compiled.buildKeylessOperation(KindWrite), nil

@@ -101,6 +101,8 @@ func useChannelAsKey(i *registry.Instruction) {
 type publishedChannels struct {
 	hashes []order.KeyHash
 	names  [][]byte
+	// areKeys is set if the transaction has no other keys.
+	areKeys bool
 }
 
 func (c *publishedChannels) addInstruction(i *registry.Instruction) {
@@ -117,7 +119,7 @@ func (p *program) finishChannels() error {
 	if channels.hashes = sortDistinct(channels.hashes); len(channels.hashes) > MaxWriteKeys {
 		return registry.NewLimitError("transaction", MaxWriteKeys, "channels")
 	}
-	if len(channels.hashes) > 0 && len(p.table.keys)+len(p.watches) == 0 && p.tokenKey == nil {
+	if channels.areKeys = len(channels.hashes) > 0 && len(p.table.keys)+len(p.watches) == 0 && p.tokenKey == nil; channels.areKeys {
 		for _, name := range channels.names {
 			p.table.internKey(name)
 		}

@@ -32,6 +32,22 @@ func (o *Operation) ListsAllSlots() bool {
 	return decoded.isSingle(registry.OpcodeCountKeys)
 }
 
+// ConfineListing confines a KindPartitionRead to one slot if that keeps its reply valid. A page of SCAN may end at any slot.
+func ConfineListing(operation Operation) Operation {
+	var decoded program
+	if operation.ListsAllSlots() || decoded.decodePayload(operation.Payload) != nil {
+		return operation
+	}
+	if read := decoded.instructions[0]; read.Opcode == registry.OpcodeScan {
+		read.Options, read.LowerBound = read.Options|registry.OptionLowerBound, int64(newSlotCursor(operation.Slot+1))
+		operation = (&program{instructions: []registry.Instruction{read}}).buildOperation(operation.Kind, operation.Slot, nil)
+	} else {
+		operation.Slot = findPatternSlots(read.Words[0]).First
+	}
+	operation.IsConfined = true
+	return operation
+}
+
 // SplitRead divides an operation for which MaySpanSlots holds into one part for each owner in table, with
 // Partition and Claims set. Slots in a gap of table form a part whose claims have version 0. A part can be
 // split again. If partIndexes is nil, the reply is the sum or the concatenation of the parts' replies. Otherwise it is an array
@@ -47,6 +63,9 @@ func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, par
 	case registry.OpcodeScan:
 		run := s.table.FindRun(operation.Slot)
 		run.First, run.Last = operation.Slot, min(run.Last, max(findPatternSlots(read.Operand).Last, operation.Slot))
+		if read.HasOption(registry.OptionLowerBound) {
+			run.Last = min(run.Last, cursor(read.LowerBound).getSlot()-1)
+		}
 		read.Options, read.LowerBound = read.Options|registry.OptionLowerBound, int64(newSlotCursor(run.Last+1))
 		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
 	case registry.OpcodeCountKeys, registry.OpcodeListKeys:

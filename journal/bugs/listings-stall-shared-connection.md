@@ -1,6 +1,6 @@
 # Listings between writes stall a shared connection
 
-Open. A model that reviewed the [order of listings](pipelined-reads-out-of-order.md) found it. That fix caused it, so 05be01f4 does not have it.
+A model that reviewed the [order of listings](pipelined-reads-out-of-order.md) found it. That fix caused it, so 05be01f4 does not have it.
 
 ## How it showed
 
@@ -11,16 +11,29 @@ While one partition was losing its majority, a `SET` of another partition behind
 
 ## Cause
 
-A connection starts no listing while a write is in flight, and no write while a listing is. So it completes one listing in two round trips.
-Its backlog advances steadily, and so never reaches a deadline.
+A connection started no listing while a write was in flight, and no write while a listing was. So it completed one listing in two round trips.
+Its backlog advanced steadily, and so never reached a deadline.
 
-## Possible fixes
+## Fix
 
-- Order a listing with its session's writes in the replica, as a key would. That keeps one round trip, but a listing reads a checkpoint and no position.
-- Return to the documented difference of 05be01f4, in which a pipelined listing can miss an earlier write.
+A listing and a write now wait for each other only if they have a slot in common, and a connection sums those waits. From 1.5 s on, no listing waits:
 
-Dropping only the wait of later writes would double the rate, and still leave a limit of a few listings a second.
+- A page of `SCAN` is confined to the slot of its cursor, as is a `KEYS` with a hash tag. A page may end anywhere, so its reply is exact and in order.
+- A listing that would still have to wait gets `-OVERLOADED`. That is any `DBSIZE` or other `KEYS` behind an unanswered write.
 
-## Test
+The sum counts the waits since the command arrived, so the next pipeline starts at zero. No write is refused, and no listing runs out of order.
 
-`nodesim.TestListingsBetweenWritesAreAnsweredWithin4Seconds` is expected to fail.
+| Option, not built | Why not |
+| --- | --- |
+| Drop the wait of later writes, or overlap the barrier with the earlier ones | That doubles the rate, and leaves the delay unbounded |
+| Read a snapshot at a position between the connection's writes | A write that is proposed again passes that position, and a cut that splits a transaction must move. Both are known only after the later writes have run |
+| Correct the reply by an ordered read before each later write | That doubles the writes, cannot correct `DBSIZE`, and lets `KEYS` show half of a transaction |
+
+## Cost
+
+One pipeline that alternates writes with more than about three `KEYS` or `DBSIZE` gets refusals at a round trip of 150 ms, and a shared connection gets them above about two a second.
+05be01f4 answered those, but out of order. A write still waits for a listing of a partition that is losing its majority. Ordinary commands store four more fields in their request.
+
+## Tests
+
+`nodesim.TestListingsBetweenWritesAreAnsweredWithin4Seconds`, `TestSharedConnectionWithListingsIsAnsweredWithin4Seconds` and `server.TestLateListingsAreConfinedOrRefused`.

@@ -1,6 +1,6 @@
 # Pipelined transactions that only publish are refused
 
-Open. Script `keyless_publications_are_refused`. **Found** by a model that reviewed [the fix of row W6](message-is-overtaken.md).
+Script `keyless_publications_are_refused`. **Found** by a model that reviewed [the fix of row W6](message-is-overtaken.md).
 
 **Symptom.** On an idle cluster, one connection pipelined 3,000 transactions that each published on two channels in two partitions. About 2,280 got `-OVERLOADED`,
 although a pipeline is promised to be slowed without errors. 05be01f4 refused none, but as many of a transaction that sets two keys.
@@ -9,6 +9,10 @@ although a pipeline is promised to be slowed without errors. 05be01f4 refused no
 By reading, the connection limits itself to `InitialPieceWindow` of them, but the replica narrows its window to 32 once the key's queue is 100 ms behind.
 The simulator agrees: with 0.1 ms between the nodes of a site it refuses none, and with 0.5 ms about 2,250.
 
-**Remedy.** Give the channels one hash tag. Then none is refused.
+**Fix.** A connection has a window for such transactions that stays below the replica's: 24, plus those that were answered within about its lowest latency and 100 ms.
+The excess waits in the connection. A fixed limit of 32 would have allowed only about 200 a second.
 
-**Test.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError` is expected to fail.
+**Cost.** A burst of them starts slowly, and the commands behind it on its connection wait with it. That includes channels that are idle, or in one partition. Channels with one hash tag are not affected.
+Several connections on the same channels still share the capacity of a hot key, and their excess is refused.
+
+**Test.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError`.

@@ -30,6 +30,9 @@ type arrivalTracker struct {
 	isExpired bool
 	// watchWait is how long the reader has waited for replies to WATCH in this backlog.
 	watchWait time.Duration
+	// orderWait is how long the reader has waited in waitForOrder since backlogStart. Its last wait ended at orderWaitEnd.
+	orderWait    time.Duration
+	orderWaitEnd time.Time
 }
 
 // recordRead follows each read of size bytes. Input that has waited for maxWait is about to be refused, and does not
@@ -70,6 +73,10 @@ func (a *arrivalTracker) recordWatchWait(startTime, now time.Time, maxAge time.D
 	a.arrivalTime = a.arrivalTime.Add(min(wait, excessAge))
 }
 
+func (a *arrivalTracker) recordOrderWait(startTime, now time.Time) {
+	a.orderWait, a.orderWaitEnd = a.orderWait+now.Sub(startTime), now
+}
+
 func (a *arrivalTracker) postponeArrival(arrivalTime time.Time) {
 	if arrivalTime.After(a.arrivalTime) {
 		a.arrivalTime, a.isExpired = arrivalTime, false
@@ -77,5 +84,9 @@ func (a *arrivalTracker) postponeArrival(arrivalTime time.Time) {
 }
 
 func (a *arrivalTracker) startBacklog(start time.Time) {
-	*a = arrivalTracker{arrivalTime: start, backlogStart: start}
+	orderWait := a.orderWait
+	if orderWait > 0 { // The input of this backlog may have arrived during those waits.
+		orderWait = min(orderWait, max(a.orderWaitEnd.Sub(start), 0))
+	}
+	*a = arrivalTracker{arrivalTime: start, backlogStart: start, orderWait: orderWait, orderWaitEnd: a.orderWaitEnd}
 }

@@ -78,7 +78,7 @@ type connection struct {
 	loginDeadline time.Time
 	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.
 	hasCapacity bool
-	// mayHaveListings is false only if pipeline.listingCount is 0.
+	// mayHaveListings is false only if pipeline.listings is empty.
 	mayHaveListings bool
 	// lastExec is nil unless it is the latest request.
 	lastExec *stepwiseExec

@@ -33,6 +33,7 @@ func newTestOptions() Options {
 	return Options{
 		RequestTimeout: time.Hour,
 		WatchTimeout:   time.Hour,
+		MaxOrderWait:   time.Hour,
 		PubSub:         pubsub.New(nil, nil),
 		Backend:        newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}

@@ -26,7 +26,8 @@ type pipeline struct {
 	firstIncomplete     *request // nil if every request is complete
 	inFlightCount       int
 	writeCost           int // of the writes in flight
-	listingCount        int // of the listings in flight
+	listings            listingTable
+	publications        publicationWindow
 	inFlightBytes       int
 	routedBytes         int // the router.GetOperationBytes of the requests from firstIncomplete on
 	chargedKeys         command.ChargedKeys
@@ -110,7 +111,10 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
 	if p.writeCost += r.writeCost; r.isListing {
-		p.listingCount++
+		p.listings.addListings(r, 1)
+	}
+	if r.isPublication {
+		p.publications.inFlightCount++
 	}
 	p.routedBytes += r.routedBytes
 	if p.firstIncomplete == nil {
@@ -209,7 +213,10 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		if p.writeCost -= r.writeCost; r.isListing {
-			p.listingCount--
+			p.listings.addListings(r, -1)
+		}
+		if r.multiSlotPayload = nil; r.isPublication {
+			p.publications.recordReply(isRefused, time.Duration(p.pacer.minLatency.Load()))
 		}
 		if r.hasCredit {
 			p.credits.ReturnCredit()

@@ -17,6 +17,9 @@ type request struct {
 	protocol         resp.Protocol
 	isRead           bool
 	isListing        bool
+	isConfined       bool // see command.Operation
+	isPublication    bool
+	slot             uint16
 	hasScript        bool
 	returnsValues    bool // true for every read
 	deferred         deferredReplies
@@ -43,6 +46,8 @@ type request struct {
 	isComplete    bool
 	reply         []byte
 	bufferedBytes int
+	// multiSlotPayload is that of an operation with IsMultiSlot, while it is in flight.
+	multiSlotPayload []byte
 	// extraPartCount is how many more operations in flight an operation on several slots counts as.
 	extraPartCount int
 

@@ -92,6 +92,8 @@ type Options struct {
 	RequestTimeout time.Duration
 	// WatchTimeout is how long the EXECs of one pipeline may wait for their WATCHes in all. It defaults to 650 ms.
 	WatchTimeout time.Duration
+	// MaxOrderWait is how long listings and writes may wait for each other in all, before listings stop waiting. It defaults to 1.5 s.
+	MaxOrderWait time.Duration
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// Users is nil if no login is required.
@@ -158,6 +160,7 @@ func New(options Options) *Server {
 	}
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, router.RequestTimeout)
 	options.WatchTimeout = cmp.Or(options.WatchTimeout, defaultWatchTimeout)
+	options.MaxOrderWait = cmp.Or(options.MaxOrderWait, defaultMaxOrderWait)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	s := &Server{
 		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit()), maxRoutedBytes: router.ComputeMaxConnectionBytes()},

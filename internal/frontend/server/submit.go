@@ -31,9 +31,11 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 	if err == nil {
 		err = c.checkRouting(spec)
 	}
-	if err == nil && c.permissions.compiled != nil && operation.Kind == command.KindPartitionRead {
+	switch isListing := operation.Kind == command.KindPartitionRead; {
+	case err != nil, isListing && !c.confineLateListing(&operation):
+	case isListing && c.permissions.compiled != nil:
 		c.submitKeyListing(operation)
-	} else if err == nil {
+	default:
 		c.submitOperation(operation, false)
 	}
 	return err
@@ -66,12 +68,17 @@ func (c *connection) refuseIfOverloaded(slot uint16) bool {
 	return isRefused
 }
 
-// waitForCapacity reports whether the current request, of this kind, may be submitted. It blocks until its start deadline at most.
-func (c *connection) waitForCapacity(kind command.Kind) bool {
-	return c.hasCapacity && !c.mayNeedOrder(kind) || c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
+// waitForCapacity reports whether operation, which is of the current request, may be submitted.
+func (c *connection) waitForCapacity(operation *command.Operation) bool {
+	return c.waitForOrder(operation) && (!operation.IsPublication || c.waitToStart(c.pipeline.publications.hasCapacity)) &&
+		(c.hasCapacity || c.waitToStart(c.pipeline.canSubmitLocked))
+}
+
+// waitToStart reports whether isReadyLocked holds by the start deadline of the current request.
+func (c *connection) waitToStart(isReadyLocked func() bool) bool {
+	return c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
 		c.arrivals.recordProgress(c.pipeline.answeredArrivalTime, time.Now())
-		c.mayHaveListings = c.pipeline.listingCount > 0
-		return c.pipeline.canSubmitLocked() && c.pipeline.isOrderedLocked(kind)
+		return isReadyLocked()
 	})
 }
 
@@ -79,13 +86,16 @@ func (c *connection) submitOperation(operation command.Operation, needsArrayHead
 	if c.refuseIfOvertaken(&operation) {
 		return
 	}
-	if !c.waitForCapacity(operation.Kind) {
+	if !c.waitForCapacity(&operation) {
 		c.queueReply(router.ReplyOverloaded.Data)
 		return
 	}
 	var sampleStart time.Time
 	if operation.Kind == command.KindWrite {
 		sampleStart = c.paceWrite(computeWriteCost(&operation))
+	}
+	if operation.IsPublication {
+		sampleStart = time.Now()
 	}
 	operation.Deadline = c.getDeadline()
 	r := c.queueOperations(nil, operation)
@@ -96,7 +106,7 @@ func (c *connection) submitOperation(operation command.Operation, needsArrayHead
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
-	if !c.waitForCapacity(operations[0].Kind) {
+	if !c.waitForCapacity(&operations[0]) {
 		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
 		c.call.recordReply(router.ReplyOverloaded.Data)
@@ -121,6 +131,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.isListing, r.hasScript = operations[0].Kind == command.KindPartitionRead, operations[0].HasScript
+	r.slot, r.isConfined, r.isPublication = operations[0].Slot, operations[0].IsConfined, operations[0].IsPublication
 	c.mayHaveListings = c.mayHaveListings || r.isListing
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if r.hasCredit = operations[0].CostClass != 0 && (!r.isRead || operations[0].HasScript); r.hasCredit {
@@ -131,6 +142,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		r.routedBytes += router.GetOperationBytes(&operation)
 		if operation.IsMultiSlot { // One pipeline on hot keys is then slowed down instead of refused.
 			r.extraPartCount += maxInFlightCount/replica.InitialPieceWindow - 1
+			r.multiSlotPayload = operation.Payload
 		}
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)

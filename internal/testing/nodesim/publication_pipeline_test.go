@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -37,6 +36,6 @@ func TestPipelineOfPublicationsInTwoPartitionsGetsNoError(t *testing.T) {
 		p.setDelayInsideSites(500 * time.Microsecond) // With localDelay, the partitions keep up with the pipeline.
 		time.Sleep(settlingDuration)
 		testutil.RequireNoError(t, p.checkPublicationPipeline("{a}a", "{a}b"))
-		knownissue.ExpectFailure(t, func() error { return p.checkPublicationPipeline("a", "b") })
+		testutil.RequireNoError(t, p.checkPublicationPipeline("a", "b"))
 	})
 }
