@@ -31,3 +31,4 @@ A node now forwards the undivided listing on its router's open link, to the near
 Only cluster version 2 forwards one. Calls still cross the wide area if that site lacks another partition too.
 
 Test: `nodesim.TestListingsAreAnsweredWhileANodeIsDownAndTheNearestSiteIsFar`, with 300 patterns at round trips of 240 and 400 ms. Both failed before the fix.
+A first version also forwarded to a retired partition, which `clients.TestEachKeyIsCountedOnce` caught.

@@ -1,6 +1,11 @@
 package router
 
-import "github.com/vurelia/onetrip/internal/command"
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/command"
+)
 
 // A listing of all slots reads a cut, which takes three calls to a replica of each partition. Across the wide area those would
 // exceed its deadline. So it travels undivided to a site that serves the partition that this site lacks, and takes the cut there.
@@ -8,7 +13,9 @@ import "github.com/vurelia/onetrip/internal/command"
 // SubmitListing answers an operation for which ListsAllSlots holds, by Options.ReadListing of this node or another.
 // It needs cluster version 2.
 func (r *Router) SubmitListing(connection *Connection, operation command.Operation, done func(reply []byte)) {
-	if interrupted := r.ListInterruptedPartitions(); len(interrupted) > 0 {
+	c := r.lockCore()
+	interrupted := slices.DeleteFunc(c.listInterruptedPartitions(), func(id placement.PartitionID) bool { return !c.placement.HasPartition(id) })
+	if r.unlockCore(); len(interrupted) > 0 {
 		r.SubmitTo(interrupted[0], connection.Session, operation, done)
 	} else {
 		r.readListing(operation, done)
