@@ -43,7 +43,7 @@ func TestSharedConnectionWithListingsIsAnsweredWithin4Seconds(t *testing.T) {
 	runOnEquidistantSites(t, 150*time.Millisecond, func(t *testing.T, p procedure) {
 		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
 		for _, listing := range [][]string{{"SCAN", "0"}, {"DBSIZE"}} {
-			client := p.newNodeClient(p.Sites[0][0], 1)
+			client := p.newSiteClient(0)
 			connection, err := client.Options().Dialer(t.Context(), "tcp", p.Sites[0][0].ClientAddress)
 			testutil.RequireNoError(t, errors.Join(err, client.Close()))
 			start := time.Now()
