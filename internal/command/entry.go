@@ -16,12 +16,13 @@ type entry struct {
 	*locatedKey
 	executor *executor
 
-	// hadValue, wasProvisional, storedDeadline and storedTombstone describe the record in the State.
-	hadValue        bool
-	wasProvisional  bool
-	storedDeadline  order.Milliseconds
-	storedTombstone order.Milliseconds
-	isDirty         bool
+	// hadValue, wasProvisional, storedDeadline, storedTombstone and storedScriptTime describe the record in the State.
+	hadValue         bool
+	wasProvisional   bool
+	storedDeadline   order.Milliseconds
+	storedTombstone  order.Milliseconds
+	storedScriptTime int64
+	isDirty          bool
 	// isReportedPresent is HasValue as of the latest event.
 	isReportedPresent bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
@@ -134,7 +135,7 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 	e := x.entries.addEntry(key)
 	e.executor, e.Refunds = x, e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
-		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
+		e.hadValue, e.wasProvisional, e.storedDeadline, e.storedScriptTime = e.HasValue, e.IsProvisional(), e.Deadline, e.ScriptTime
 		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
 		e.isDirty = x.convertStoredDeadline(&e.Record)
 		e.isReportedPresent = e.HasValue

@@ -34,6 +34,9 @@ type executor struct {
 	hasClockChecks bool
 	// version is that of the payload's time bounds. Execute sets it if there are any.
 	version uint8
+	// scriptTime is zero until advanceScriptTime has run, last for the script scriptTimeCaller.
+	scriptTime       int64
+	scriptTimeCaller *registry.Instruction
 	// nonceCount counts the calls of generateNonce.
 	nonceCount uint64
 	// isReading is set by Read, which modifies nothing, and without an invocation loads every key into one entry.
@@ -102,7 +105,7 @@ func (x *executor) returnToPool() {
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
-	x.version, x.nonceCount = 0, 0
+	x.version, x.nonceCount, x.scriptTime = 0, 0, 0
 	x.lateKeys, x.piece, x.events = nil, nil, eventRecorder{}
 	executorPool.Put(x)
 }
@@ -234,6 +237,9 @@ func (x *executor) executeProgram() (isApplied bool) {
 	if x.undeclared != nil || x.failure != nil {
 		return false
 	}
+	if isApplied && x.scriptTime != 0 {
+		x.storeScriptTime()
+	}
 	x.commitEntries()
 	return isApplied
 }
@@ -243,7 +249,7 @@ func (x *executor) discardEntries() {
 	x.collections.discardChanges()
 	x.entries.clearEntries()
 	x.events.buffer.DiscardEvents()
-	x.latestTombstone, x.refundCount = 0, 0
+	x.latestTombstone, x.refundCount, x.scriptTime = 0, 0, 0
 }
 
 // loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.

@@ -1,13 +1,12 @@
 package command_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -23,13 +22,40 @@ func TestScriptsOfALongBurstHaveDistinctTimes(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		replies[string(reply)] = true
 	}
-	if len(replies) < scriptCount-1 {
-		t.Fatalf("%d distinct times, expected at least %d", len(replies), scriptCount-1)
+	if len(replies) < scriptCount {
+		t.Fatalf("%d scripts got %d distinct times", scriptCount, len(replies))
 	}
-	knownissue.ExpectFailure(t, func() error {
-		if len(replies) < scriptCount {
-			return fmt.Errorf("%d scripts got %d distinct times", scriptCount, len(replies))
-		}
-		return nil
+}
+
+// The positions of two sites' proposals can differ by less than a microsecond, and the later one can have the earlier lower end.
+func TestScriptsOfTwoSitesGetDistinctTimes(t *testing.T) {
+	const readMicroseconds = "EVAL return(redis.call('TIME')[2]) "
+	for _, d := range []*database{newDatabase(t), newPartitionedDatabase(t, 5)} {
+		d.runScript(readMicroseconds + "3 limiter a b => 0")
+		d.now = d.now.Add(2 * time.Nanosecond)
+		d.runScript(readMicroseconds + "3 a b limiter => 1\n below 100ms\n" + readMicroseconds + "1 a => 2")
+		d.runScript("EVAL redis.call('SET',KEYS[2],1);return(redis.call('TIME')[2]) 2 a b => 3\n" + readMicroseconds + "1 b => 4")
+		d.runScript("MULTI " + readMicroseconds + "1 b; " + readMicroseconds + "1 b => *2 5 6")
+	}
+}
+
+func TestStoredScriptTimeIsInvisibleAndExpires(t *testing.T) {
+	const readMicroseconds = "EVAL return(redis.call('TIME')[2]) 1 a"
+	d := newDatabase(t)
+	d.runScript(readMicroseconds + "\n EXISTS a => :0 \n TTL a => :-2 \n DBSIZE => :0 \n advance 1m \n sweep")
+	d.state.Scan([]byte{rowformat.RowRecord}, []byte{rowformat.RowRecord + 1}, func(storageKey, _ []byte) bool {
+		t.Errorf("the record %q outlasts the sweep", storageKey)
+		return true
 	})
+	d.runScript(readMicroseconds + "\n WATCH a \n" + readMicroseconds + "\n advance 1m \n sweep \n MULTI INCR a => *1 :1 \n TTL a => :-1")
+	d.runScript("WATCH a \n" + readMicroseconds + "\n MULTI INCR a => *1 :2")
+	d.runScript("WATCH a \n" + readMicroseconds + "\n INCR a \n MULTI INCR a => *-1")
+}
+
+func TestStoredScriptTimeIsIgnoredAfterAnAcceptedStepBack(t *testing.T) {
+	const readSeconds = "EVAL return(redis.call('TIME')[1]) 1 a"
+	d := newDatabase(t)
+	d.runScript("SET a 1 \n" + readSeconds + " => 2000000000")
+	d.unixOffset = -time.Hour
+	d.runScript(readSeconds + " => 1999996400")
 }

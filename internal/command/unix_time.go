@@ -27,6 +27,9 @@ func (x *executor) runTime(*registry.Instruction) {
 	now := time.UnixMilli(int64(x.now.earliest + x.now.unixOffset))
 	if !x.isReading && x.GetClusterVersion() >= 2 { // Scripts use the result as a unique name. A read has no position.
 		now = now.Add(time.Duration(x.position.Timestamp) % time.Millisecond)
+		if x.caller != nil && !x.program.hasOnlyReads() {
+			now = x.advanceScriptTime(now)
+		}
 	}
 	x.reply.WriteEncoded(connection.EncodeTime(now))
 }

@@ -12,6 +12,6 @@ The position alone was not enough: the proposals of one step are 32 ns apart. Co
 
 **Cost.** A run of equal reads decodes its payload once more, and equal read-only scripts are each evaluated.
 
-**What remains.** Scripts of two sites in one millisecond share a time once in a thousand pairs, and scripts across partitions more often. Excluding that needs a stored time for each key, or 8 µs between a site's scripts.
+Scripts of two sites in one millisecond still shared a time once in a thousand pairs, and scripts across partitions more often. That needed [a stored time](burst-of-scripts-shares-time.md).
 
 **Tests.** `TestRandomReadsShareNoEvaluation`, `TestEveryReadWithVaryingRepliesIsRandom`, `TestTimeOfAWriteHasTheMicrosecondsOfItsPosition`, `TestScriptsOfOneStepHaveDistinctMicroseconds`.

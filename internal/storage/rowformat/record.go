@@ -16,7 +16,7 @@ const (
 )
 
 // Record is the stored state of a client key. A record without a value exists only to hold a
-// Tombstone, or the watch marker of an absent key until its deadline.
+// Tombstone, or the watch marker or ScriptTime of an absent key until its deadline.
 type Record struct {
 	HasValue bool
 	// Type is TypeString unless HasValue.
@@ -35,6 +35,8 @@ type Record struct {
 	Refunds             []StoredRefund
 	// WatchMarker encodes the position of the first WATCH since the last modification, if any.
 	WatchMarker []byte
+	// ScriptTime is zero, or the last result of TIME in a script with this key, in microseconds since 1970.
+	ScriptTime int64
 	// Tombstone is the deadline at which the key last expired, or zero. See rules T10 to T12.
 	Tombstone   order.Milliseconds
 	Incarnation Incarnation
@@ -66,7 +68,7 @@ const (
 func (r *Record) IsExpired(now order.Milliseconds) bool { return r.Deadline != 0 && r.Deadline < now }
 
 // IsEmpty reports whether the record needs no row.
-func (r *Record) IsEmpty() bool { return !r.HasValue && r.WatchMarker == nil && r.Tombstone == 0 }
+func (r *Record) IsEmpty() bool { return !r.HasValue && !r.hasMarkerField() && r.Tombstone == 0 }
 
 // ClearRecord keeps only the tombstone.
 func (r *Record) ClearRecord() { *r = Record{Tombstone: r.Tombstone} }
@@ -103,7 +105,7 @@ func serializeRecord(c *codec.Coder, r *Record) {
 	}
 	flags := codec.VersionAndFlags(c, "record", version, codec.SelectFlag(r.HasValue, recordHasValue)|
 		codec.SelectFlag(r.Deadline != 0, recordHasDeadline)|codec.SelectFlag(len(r.Refunds) > 0, recordHasRefunds)|
-		codec.SelectFlag(r.WatchMarker != nil, recordHasWatchMarker))
+		codec.SelectFlag(r.hasMarkerField(), recordHasWatchMarker))
 	if version >= TombstoneRecordVersion {
 		codec.Signed(c, &r.Tombstone, 0)
 	}
@@ -135,7 +137,7 @@ func serializeRecord(c *codec.Coder, r *Record) {
 		}
 	}
 	if flags&recordHasWatchMarker != 0 {
-		codec.Bytes(c, &r.WatchMarker)
+		serializeMarkerField(c, r)
 	}
 	if r.HasValue = flags&recordHasValue != 0; r.HasValue {
 		codec.Bytes(c, &r.Value)
