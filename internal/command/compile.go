@@ -166,6 +166,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 		if err := compiled.setToken(slot, token.Name, max(options.getRetention(), token.MinRetention)); err != nil {
 			return Operation{}, err
 		}
+		compiled.setTokenScopeKey(token.Key)
 	}
 	compiled.setPermissions(options.Permissions, isScriptCommand(spec))
 	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {

@@ -42,7 +42,7 @@ type Transaction struct {
 	hasSecondToken bool
 	// tokenError fails Compile if there is a token, whose fingerprint must not depend on the node's ScriptCache.
 	tokenError error
-	// tokenClientKey is the key that TOKEN names. The payload has only its slot.
+	// tokenClientKey is the key that TOKEN names.
 	tokenClientKey []byte
 	compilation    compilationBudget
 }
@@ -141,6 +141,7 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		if err := cmp.Or(t.tokenError, t.options.Permissions.checkKey(t.tokenClientKey)); err != nil {
 			return Operation{}, err
 		}
+		compiled.setTokenScopeKey(t.tokenClientKey)
 		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}
 	for firstKey := range compiled.iterateKeys() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -151,14 +152,14 @@ func (p *program) listNamedKeys() (keys [][]byte) {
 	return keys
 }
 
-// resolvePatterns select the writes that a restricted user's RESOLVE aborts. They match every key, since the reply "aborted" is final.
+// resolvePatterns select the writes that a restricted user's RESOLVE aborts under cluster version 1. They match every key.
 var resolvePatterns = [][]byte{[]byte("*")}
 
 // setPermissions follows setToken, and copies the part of permissions that a replica needs.
 func (p *program) setPermissions(permissions *KeyPermissions, needsPatterns bool) {
 	switch {
 	case permissions == nil:
-	case needsPatterns:
+	case needsPatterns, p.tokenKey != nil && version.GetActive() >= 2: // They are the scope of the token's record.
 		p.permissions = *permissions
 	case p.isSingle(registry.OpcodeResolve):
 		p.permissions = KeyPermissions{owner: permissions.owner, patterns: resolvePatterns}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // commandsWithoutKeyCheck name no key. Add a command only if its reply has no key and no value, or the server filters it.
@@ -177,7 +178,8 @@ func TestTokenRevealsNothingToAnotherUser(t *testing.T) {
 	})
 }
 
-func TestResolveAbortsWritesOfEveryUser(t *testing.T) {
+func TestResolveAbortsWritesOfEveryUserUnderClusterVersion1(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
 	const abort = "a=a*: RESOLVE a{s} t 0 => *1 aborted"
 	runScriptsAsUsers(t, map[string]string{
 		"cancelled writes": abort + `

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -35,8 +36,13 @@ func TestRetryMatchesTheTokenOfALegacyPayload(t *testing.T) {
 
 // Stored fingerprints cover this encoding, so another one needs a new format version.
 func TestTableEncodingIsStable(t *testing.T) {
-	if actual := string(compileLine(t, tokenLine).Payload); actual != tableTokenPayload {
-		t.Fatalf("payload %q, expected %q", actual, tableTokenPayload)
+	// Cluster version 2 adds the key of TOKEN to the header, which no fingerprint covers.
+	scopedPayload := strings.Replace(tableTokenPayload, "\x03t", "\x03t\x81\xba\xb7\x03\x03{e}", 1)
+	for index, expected := range []string{tableTokenPayload, scopedPayload} {
+		testutil.SetClusterVersion(t, formats.Cluster(1+index))
+		if actual := string(compileLine(t, tokenLine).Payload); actual != expected {
+			t.Fatalf("payload %q, expected %q", actual, expected)
+		}
 	}
 }
 

@@ -90,11 +90,15 @@ func (r *pieceRun) runRounds(input []byte, rounds [][]inputRound) (result order.
 
 // hasDecisiveToken reports whether input has a record of the token that keeps the program from running.
 func (r *pieceRun) hasDecisiveToken(input []inputRound) bool {
-	if !input[0].token.IsPartialAbort() {
+	if !input[0].token.IsPartialAbort() && !input[0].token.IsScoped() {
 		return input[0].flags&roundHasToken != 0
 	}
 	var decoded program
-	return decoded.decodePayload(r.transaction) != nil || !decoded.overridesAbort(&input[0].token) // runProgram reports the error.
+	if decoded.decodePayload(r.transaction) != nil { // runProgram reports the error.
+		return true
+	}
+	_, isDecisive := decoded.selectRecord(&input[0].token)
+	return isDecisive
 }
 
 // addRounds adds the rounds in [start, end) of each participant to the state.
@@ -206,11 +210,15 @@ func (x *executor) readFirstRound(round *inputRound) {
 		token, isStored := x.findStoredToken()
 		if s.failure = x.failure; isStored {
 			round.flags, round.token = round.flags|roundHasToken, token
-			if !x.program.overridesAbort(&token) {
+			if _, isDecisive := x.program.selectRecord(&token); isDecisive {
 				if x.GetClusterVersion() >= 2 {
 					round.rows = nil // They are the token's rows, with a second copy of its reply.
 				}
 				return
+			}
+			if token.IsScoped() { // Another user's reply must not exhaust the inputs.
+				round.token.LimitEarlierReply()
+				round.rows = nil
 			}
 		}
 	}

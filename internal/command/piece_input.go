@@ -74,7 +74,10 @@ func appendInputRound(input []byte, round *inputRound) []byte {
 	if serializeInputRound(encoder, round); len(encoder.GetBytes()) <= MaxInputBytes-emptyRoundBytes || isExempt {
 		return encoder.GetBytes()
 	}
-	round.flags, round.rows = round.flags&^roundHasToken|roundIsOversized, nil
+	if !round.token.IsScoped() { // The record of the refusal keeps the scoped ones.
+		round.flags &^= roundHasToken
+	}
+	round.flags, round.rows = round.flags|roundIsOversized, nil
 	return appendInputRound(input, round)
 }
 

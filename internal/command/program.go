@@ -41,6 +41,8 @@ type program struct {
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
 	retention order.Milliseconds
+	// tokenScopeKey is the key of RESOLVE or TOKEN, unless the program names it otherwise. It is nil before cluster version 2.
+	tokenScopeKey []byte
 	// tokenFingerprint is that of a token which is created at timeBounds.latest, or 0 if the origin has not computed it.
 	tokenFingerprint uint64
 	// legacyTokenDelay is added to the token's creation time. Only payloads of release 358d835 set it.
@@ -127,7 +129,7 @@ func (p *program) serializeHeader(c *codec.Coder) {
 	p.isTransaction = p.hasTable || flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
-		codec.Signed(c, &p.retention, order.ConvertDuration(DefaultTokenRetention))
+		p.serializeRetention(c)
 		codec.Signed(c, &p.legacyTokenDelay, 0)
 	}
 	if flags&payloadHasWatches != 0 {
@@ -209,7 +211,7 @@ func (p *program) encodePayload() []byte {
 		size += maxLengthBytes + len(p.table.buffer) + 2*len(p.table.keys) + len(p.added.encoded)
 	}
 	if p.tokenKey != nil {
-		size += len(p.tokenKey) + maxLengthBytes + 2*maxNumberBytes
+		size += len(p.tokenKey) + len(p.tokenScopeKey) + 2*maxLengthBytes + 2*maxNumberBytes
 	}
 	for _, pattern := range p.permissions.patterns {
 		size += len(pattern) + 2*maxLengthBytes + maxNumberBytes

@@ -15,6 +15,13 @@ import (
 // maxRecordedReplyBytes bounds the encoded reply in a token's record, errors included, so that a backup can hold its row.
 const maxRecordedReplyBytes = 2*registry.MaxReplyBytes - 64<<10
 
+// The replies of RESOLVE.
+const (
+	replyCommittedPrefix = "*2\r\n$9\r\ncommitted\r\n"
+	replyForgotten       = "*1\r\n$9\r\nforgotten\r\n"
+	replyAborted         = "*1\r\n$7\r\naborted\r\n"
+)
+
 var (
 	errAborted       = errors.New("ABORTED RESOLVE has settled this token as aborted; the write did not run")
 	errTokenMismatch = errors.New("ERR this token was already used for a different command")
@@ -89,16 +96,16 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon order.Milliseconds, is
 }
 
 // storeToken records the outcome of the program's token, after findToken. A logged proposal of release 358d835
-// writes the rows that other replicas already have from it. previous is the result of findToken: no record, or a partial abort.
-// That has a row of kind RowToken, since a compact row cannot be deleted.
+// writes the rows that other replicas already have from it. previous is the result of findToken: no record, a scoped one or a partial abort.
+// A first partial abort has a row of kind RowToken, since a compact row cannot be deleted.
 func (x *executor) storeToken(token rowformat.TokenRecord, previous *rowformat.TokenRecord) {
 	token.Owner = x.program.permissions.owner
 	token.CreatedAt = x.now.latest + x.program.legacyTokenDelay
 	token.Deadline = token.CreatedAt + x.program.retention
-	if token.HasReply() {
+	if x.addScope(&token, previous); token.HasReply() {
 		token.Fingerprint = x.program.computeTokenFingerprint(&token)
 	}
-	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline) && !token.IsPartialAbort()
+	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline) && (!token.IsPartialAbort() || previous.IsScoped())
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = rowformat.AppendPackedReply(x.encoded, token.Reply)
 		token.Reply = x.encoded
@@ -107,7 +114,7 @@ func (x *executor) storeToken(token rowformat.TokenRecord, previous *rowformat.T
 	rowformat.SerializeTokenRecord(encoder, &token)
 	if x.encoded = encoder.GetBytes(); isCompact {
 		x.putRow(&x.program.compactTokenRow, x.encoded[start:])
-		if previous.IsPartialAbort() {
+		if previous.IsPartialAbort() || previous.IsScoped() {
 			x.state.Delete(x.program.tokenKey)
 			x.moveExpiryRow(x.program.tokenKey, previous.Deadline, 0)
 		}
@@ -126,17 +133,21 @@ func (x *executor) isBoundAhead(deadline order.Milliseconds) bool {
 // executeWithToken runs ONCE, RESOLVE, or a transaction with TOKEN. The token takes precedence over
 // watches and checks, which the first execution has usually made false.
 func (x *executor) executeWithToken() {
-	token, isStored := x.findToken()
+	stored, isStored := x.findToken()
+	token, isDecisive := stored, false
+	if isStored {
+		token, isDecisive = x.program.selectRecord(&stored)
+	}
 	switch {
 	case x.failure != nil:
 	case x.program.isSingle(registry.OpcodeResolve):
-		x.resolveToken(token, isStored, x.program.instructions[0].Amount)
-	case !isStored || x.program.overridesAbort(&token):
+		x.resolveToken(stored, isStored, x.program.instructions[0].Amount)
+	case !isDecisive:
 		x.reply.IsDiscarding = false
 		if x.executeProgram() && !x.isCommandRefused() {
-			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer}, &token)
+			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer}, &stored)
 		} else if x.hasTransactionFailed() {
-			x.storeFailure(&token)
+			x.storeFailure(&stored)
 		}
 	case !token.HasReply():
 		x.reply.WriteError(errAborted)
@@ -168,18 +179,20 @@ func (x *executor) isCommandRefused() bool {
 
 func (x *executor) resolveToken(token rowformat.TokenRecord, isStored bool, ageSeconds int64) {
 	switch {
+	case token.IsScoped():
+		x.resolveScopedToken(&token, ageSeconds)
 	case isStored && !x.program.mayAccessToken(&token):
 		x.reply.WriteError(errTokenOwner)
 	case token.IsCommitted:
-		x.reply.WriteConstant("*2\r\n$9\r\ncommitted\r\n")
+		x.reply.WriteConstant(replyCommittedPrefix)
 		x.reply.WriteEncoded(token.Reply)
 	case !isStored && x.mayBeForgotten(ageSeconds, token.CreatedAt), x.mayHideForgottenRecord(&token, ageSeconds):
-		x.reply.WriteConstant("*1\r\n$9\r\nforgotten\r\n")
+		x.reply.WriteConstant(replyForgotten)
 	default:
 		if !isStored || token.IsPartialAbort() {
 			x.storeAbort(&token)
 		}
-		x.reply.WriteConstant("*1\r\n$7\r\naborted\r\n")
+		x.reply.WriteConstant(replyAborted)
 	}
 }
 

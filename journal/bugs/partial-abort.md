@@ -28,3 +28,5 @@ The rule was to keep one user from cancelling another's write. It did not achiev
 
 `overridesAbort` and `AbortedPatterns` now matter only for records and payloads of unreleased builds, and can be removed with the next change of formats.
 Three test cases required the overriding write, and were replaced by one that forbids it. Their three mutations were replaced by one that restores the bug.
+
+Cluster version 2 [gives an abort a scope again](restricted-user-aborts-foreign-write.md), with the key of `TOKEN`.

@@ -1,6 +1,6 @@
-# A user with key patterns can abort another user's write
+# A user with key patterns could abort another user's write
 
-Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it. It is open.
+Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it.
 
 A user with the pattern `cart:*` sends `RESOLVE cart:{show:1} order-81 1`. Another user's first `ONCE order-81 SET {show:1}seat sold` then gets `-ABORTED`.
 The write has a clear error and no effect, so no data is lost. The token must be known in advance.
@@ -9,18 +9,29 @@ The write has a clear error and no effect, so no data is lost. The token must be
 
 A token is a slot and a name, and a hash tag reaches any slot.
 
-## Why each fix breaks something
+## Fix
 
-Compare two histories. In one, the restricted user resolves its own lost write. In the other, it asks about the other user's write, which has yet to arrive.
-The cluster has the same request and the same rows in both. The first requires the reply `aborted`, so the second gets it too.
-The other write must then either fail, which is this bug, or commit although an observer got `aborted`, which is [the earlier one](partial-abort.md).
+From cluster version 2 on, the record of a user with patterns keeps those patterns as its scope. A write that names no matching key, and is not the owner's, runs, and its row keeps the earlier records.
+A retry names the same keys, so it finds its record under any user. That also covers a token that the restricted user has used for a write of its own.
+
+The cluster cannot tell whether a restricted user resolves its own lost write or asks about one that has yet to arrive. So `aborted` now speaks only of the writes in its scope, which include all that this user could have sent.
+[An earlier rule](partial-abort.md) did the same, and was removed because it ignored the key of `TOKEN`, and left the first use open. The payload now has that key unless the transaction names it anyway.
+Once any write with the token has committed, no user gets `aborted`.
 
 | Option | Verdict |
 | --- | --- |
-| One record for each owner | It takes the second branch. A retry under a new user name would also run twice, unless it searched all records |
+| One record for each owner | A retry under a new user name would run twice |
+| One record for each key of `TOKEN` | `RESOLVE` with another key of the slot would call a committed write aborted |
 | Reply `-NOPERM` for an unused token | A restricted user could not settle its lost write, and could still use the token for a write of its own |
-| A token's name must match the patterns | Sound, and needs no format. But every write with a random token, as the manual recommends, would fail for a restricted user until its program is changed |
+| A token's name must match the patterns | Sound, but every write with a random token would fail for a restricted user until its program is changed |
 
-None was built. The last is the only complete fix. It would break the programs that random tokens already protect, for the sake of those with predictable ones.
+## Cost
 
-Test: `TestRestrictedUserCannotAbortWriteOfOtherKeys`, expected to fail.
+A restricted user's payloads and records with a token have its patterns, which are at most 4 KiB. A transaction whose `TOKEN` names a key that it does not access has that key too.
+
+`RESOLVE` by a user without patterns gets an error if a restricted user has committed the token, and may not access the key of the `RESOLVE`. `committed` could be a forged answer about another write, and `aborted` a wrong one about this write.
+So a restricted user who knows a token in advance can still make its victim retry a lost write instead of resolving it.
+
+## Tests
+
+`token_isolation_test.go`. `TestResolveAbortsWritesOfEveryUser` required the bug, and now runs under cluster version 1.

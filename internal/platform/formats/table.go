@@ -22,7 +22,7 @@ var (
 
 	// The highest version of each kind of row. A restore refuses a higher one.
 	RecordRow  = New("record row", 1, 5, 7)
-	TokenRow   = New("token row", 1, 3)
+	TokenRow   = New("token row", 1, 3, 4)
 	GarbageRow = New("garbage row", 1, 1)
 	HorizonRow = New("horizon row", 1, 1)
 

@@ -39,6 +39,10 @@ type TokenRecord struct {
 	Owner TokenOwner
 	// AbortedPatterns are that user's patterns in ascending order, if IsPartialAbort.
 	AbortedPatterns [][]byte
+	// From cluster version 2 on, OwnerPatterns replace those, in every record with an Owner. They are its scope.
+	OwnerPatterns [][]byte
+	// EarlierRecords are the encoded records of this token whose scopes exclude this one's command. Their dates are never shifted.
+	EarlierRecords [][]byte
 }
 
 // TokenOwner identifies a user with key patterns, by a hash of its name and one of its patterns.
@@ -61,15 +65,18 @@ func (r *TokenRecord) IsPartialAbort() bool { return r.Owner != 0 && !r.HasReply
 func (r *TokenRecord) HasReply() bool { return r.IsCommitted || r.IsFailed }
 
 // digestTokenVersion replaces rowVersion in a TokenRecord with HasDigest, and ownedTokenVersion replaces that in one with an Owner.
-const digestTokenVersion, ownedTokenVersion = 2, 3
+// One with IsScoped has scopedTokenVersion.
+const digestTokenVersion, ownedTokenVersion, scopedTokenVersion = 2, 3, 4
 
 // SerializeTokenRecord serializes the value of a token's row.
 func SerializeTokenRecord(c *codec.Coder, r *TokenRecord) {
-	hasOwner := r.Owner != 0
+	hasOwner, isScoped := r.Owner != 0, r.IsScoped()
 	if c.IsDecoding() {
+		isScoped = codec.HasVersion(c.GetBytes(), scopedTokenVersion)
 		r.HasDigest, hasOwner = !codec.HasVersion(c.GetBytes(), rowVersion), codec.HasVersion(c.GetBytes(), ownedTokenVersion)
 	}
-	version := max(rowVersion, codec.SelectFlag[uint8](r.HasDigest, digestTokenVersion), codec.SelectFlag[uint8](hasOwner, ownedTokenVersion))
+	version := max(rowVersion, codec.SelectFlag[uint8](r.HasDigest, digestTokenVersion), codec.SelectFlag[uint8](hasOwner, ownedTokenVersion),
+		codec.SelectFlag[uint8](isScoped, scopedTokenVersion))
 	flags := codec.VersionAndFlags(c, "token", version, codec.SelectFlag(r.IsCommitted, tokenIsCommitted)|codec.SelectFlag(r.IsExpired, tokenIsExpired)|
 		codec.SelectFlag(r.IsFailed, tokenIsFailed)|codec.SelectFlag(r.TimeShift != 0, tokenIsShifted))
 	r.IsCommitted, r.IsExpired, r.IsFailed = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0, flags&tokenIsFailed != 0
@@ -82,7 +89,11 @@ func SerializeTokenRecord(c *codec.Coder, r *TokenRecord) {
 		codec.Fixed(c, &r.Fingerprint)
 		codec.Bytes(c, &r.Reply)
 	}
-	if hasOwner {
+	if isScoped {
+		codec.Fixed(c, &r.Owner)
+		SerializePatterns(c, &r.OwnerPatterns)
+		SerializePatterns(c, &r.EarlierRecords)
+	} else if hasOwner {
 		if codec.Fixed(c, &r.Owner); !r.HasReply() {
 			SerializePatterns(c, &r.AbortedPatterns)
 		}
