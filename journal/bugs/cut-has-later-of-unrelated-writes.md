@@ -19,7 +19,27 @@ To keep that wait short, a first attempt raises no position by more than 400 ms.
 
 **Cost.** Outside a cut, one comparison for each execution and one for each reply. Once for each backup or export, replies wait for the slowest partition, a checkpoint and the one-way delay from the coordinating node.
 
-**What remains.** The hold ends after 1 s, and a replica that the request does not reach holds nothing. Refusing such a cut would stop backups while a link is cut or a partition lags.
-The order is then as before: wrong only if the clocks also differ by more than a write takes. The same holds before `upgrade finalize`, and for a restore to a time, which dates writes by the nodes' clocks.
+## A replica that the request does not reach
 
-**Test.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`. `TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite` shows what remains with one cut link, and is expected to fail. Relaying the request through the other replicas would cover that case, and was not built.
+A site whose link to the coordinating node is cut still serves, through a relay, and withheld nothing.
+Beside each request for pins, the node now asks every replica for its connected peers. If one does not answer, but is connected to one that does, the cut is discarded.
+The next sends that replica its request and its release through that peer, with twice the lead. A site that is down has no peer, and costs nothing.
+
+| Attempt | Why it was undone |
+| --- | --- |
+| Find the relays while the positions are chosen, and then delay those | The positions were older when the pins were requested. A clock step passed them, and the cut failed |
+| Find the relays first | Every backup took a call longer, and a dial timeout longer while a site is down |
+| Repeat until no new relay is needed | By reasoning: under packet loss some call to one of 35 nodes is late in most attempts, so no backup would end |
+
+**Cost.** One more call to each node for each cut. With a cut link, a backup takes one more attempt, and replies wait in both.
+
+## What remains
+
+| Case | Why |
+| --- | --- |
+| A partition's clock reaches the cut over 1 s after another's | The first attempt raises no position by over 400 ms, so that takes a repeated cut, or a site whose clock is behind its partition's. Slow execution alone does no harm, since a write gets its timestamp when it is issued. Replies would otherwise wait without a bound |
+| A link fails during the attempt with relays | See the third attempt above |
+| Cluster version 1 | A node of 05be01f4 does not release the replies |
+| `restore --until` | Two unrelated writes exchange no message, so only the nodes' clocks can order them afterwards. Each write would have to wait for the clocks' uncertainty, or for every other partition |
+
+**Tests.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` and `TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite`.

@@ -36,17 +36,22 @@ const (
 func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
-	for align := cut.AlignNearTimestamps; ; align = cut.AlignTimestamps {
+	var relays relayTable
+	for align := cut.AlignNearTimestamps; ; {
 		id := admin.CutID(rand.Uint64())
-		created, err := s.pinCut(ctx, id, align)
-		if err == nil {
-			go s.broadcastLease(ctx, admin.CutLease{ID: id}) // That releases the replies.
+		created, neededRelays, err := s.pinCut(ctx, id, align, relays)
+		if err == nil && len(relays) == 0 && len(neededRelays) > 0 { // Further repetitions would starve a backup during packet loss.
+			err = errRelayNeeded
+		}
+		if s.releaseReplies(ctx, relays, admin.CutLease{ID: id, IsReleased: err != nil}); err == nil {
 			return created, nil
 		}
-		go s.broadcastLease(ctx, admin.CutLease{ID: id, IsReleased: true})
-		if !errors.Is(err, cut.ErrInconsistent) {
+		if errors.Is(err, cut.ErrInconsistent) {
+			align = cut.AlignTimestamps
+		} else if !errors.Is(err, errRelayNeeded) {
 			return admin.PinnedCut{}, err
 		}
+		relays = neededRelays
 		s.Logger.Info("choosing another cut for a backup or an export", "cause", err)
 	}
 }
@@ -64,21 +69,27 @@ func mapPartitions[Result any](ids []placement.PartitionID, query func(placement
 	})
 }
 
-func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions) (pinned admin.PinnedCut, err error) {
+// pinCut sends its requests through relays, and also returns the relays that were needed at that time.
+func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions, relays relayTable) (pinned admin.PinnedCut, _ relayTable, _ error) {
 	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
 	lead := s.Calls.GetDialTimeout()
+	if len(relays) > 0 {
+		lead *= 2
+	}
 	positions, err := choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
 		return rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
 	})
 	if err != nil {
-		return pinned, err
+		return pinned, nil, err
 	}
+	neededRelays := make(chan relayTable, 1)
+	go func() { neededRelays <- s.findRelays(ctx, ids) }()
 	positions, now := align(positions), s.Monitor.ReadInterval()
 	snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
-		return s.pinAtReplicas(ctx, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
+		return s.pinAtReplicas(ctx, relays, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
 	})
 	if err != nil {
-		return pinned, err
+		return pinned, nil, err
 	}
 	pinned.ID = cutID
 	if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); now.Earliest != 0 {
@@ -87,7 +98,7 @@ func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.P
 	for _, snapshot := range snapshots {
 		pinned.KeyCount += snapshot.KeyCount
 	}
-	return pinned, err
+	return pinned, <-neededRelays, err
 }
 
 // choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead.
@@ -118,7 +129,7 @@ func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (or
 
 // pinAtReplicas sends request to every replica, so that the cut survives the loss of any, and returns the first snapshot.
 // The other calls continue until the deadline of ctx.
-func (s *Server) pinAtReplicas(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
+func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, request admin.CutSnapshot) (cut.Snapshot, error) {
 	targets := s.Views.ListReplicaNodes(request.Partition)
 	deadline, _ := ctx.Deadline()
 	outcomes := make(chan rpc.Outcome[cut.Snapshot], len(targets))
@@ -126,7 +137,7 @@ func (s *Server) pinAtReplicas(ctx context.Context, request admin.CutSnapshot) (
 		go func() {
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 			defer cancel()
-			snapshot, err := rpc.CallNode[cut.Snapshot](ctx, s.Calls, target, methodPinSnapshot, request)
+			snapshot, err := callWithRelay[cut.Snapshot](ctx, s, relays, target, methodRelayPin, methodPinSnapshot, request)
 			outcomes <- rpc.Outcome[cut.Snapshot]{Result: snapshot, Err: err}
 		}()
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/bootstrap"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/migrator"
@@ -70,6 +71,9 @@ func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodPinListing, s.pinListing)
 	rpc.AddMethod(s.Calls, methodListPinnedKeys, s.listPinnedKeys)
 	rpc.AddMethod(s.Calls, methodUpdateCutLease, s.applyCutLease)
+	rpc.AddMethod(s.Calls, methodListConnectedReplicas, s.listConnectedReplicas)
+	addRelayMethod[admin.CutSnapshot, cut.Snapshot](s.Calls, methodRelayPin, methodPinSnapshot)
+	addRelayMethod[admin.CutLease, struct{}](s.Calls, methodRelayCutLease, methodUpdateCutLease)
 	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
 	rpc.AddStreamMethod(s.Calls, methodReadChanges, s.sendChanges)
 	rpc.AddStreamMethod(s.Calls, methodWriteRows, s.receiveChunk)

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -58,13 +57,13 @@ func TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) 
 	}
 }
 
-// The request for a pin does not reach the client's site, whose replicas serve through a relay and withhold no reply.
+// The coordinating node has no link to the client's site, whose replicas serve through a relay.
 func TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite(t *testing.T) {
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
 		p.restartSecondPartition(380 * time.Millisecond)
 		time.Sleep(settlingDuration)
 		p.ChangeLinks(func(from, to int) bool { return min(from, to) == 0 && max(from, to) == 1 }, func(link *simnet.Condition) { link.IsCut = true })
 		time.Sleep(settlingDuration)
-		knownissue.ExpectIntermittentFailure(t, func() error { return p.checkCutsHavePrefixes(p.Sites[0][0], p.Sites[1][0]) })
+		testutil.RequireNoError(t, p.checkCutsHavePrefixes(p.Sites[0][0], p.Sites[1][0]))
 	})
 }
