@@ -25,14 +25,31 @@ type KeyCounter interface {
 
 // ReadSnapshot returns the reply to the KEYS or DBSIZE in payload. It may scan many rows.
 func ReadSnapshot(rows KeyCounter, now order.Interval, payload []byte) (reply []byte) {
+	return ApplyExpiryBounds(func(tombstone order.Milliseconds) ([]byte, ExpiryBounds) {
+		return ReadSnapshotPart(rows, now, tombstone, payload)
+	})
+}
+
+// ApplyExpiryBounds applies rule T11 to a listing. If a tombstone expires a listed key, it calls readListing again with that tombstone.
+func ApplyExpiryBounds(readListing func(tombstone order.Milliseconds) ([]byte, ExpiryBounds)) (reply []byte) {
+	reply, bounds := readListing(0)
+	if bounds.HasConflict() {
+		reply, _ = readListing(bounds.LatestTombstone)
+	}
+	return reply
+}
+
+// ReadSnapshotPart is one pass of ReadSnapshot, which also omits the keys whose deadline is not after tombstone.
+func ReadSnapshotPart(rows KeyCounter, now order.Interval, tombstone order.Milliseconds, payload []byte) (reply []byte, bounds ExpiryBounds) {
 	x, err := acquireExecutor(nil, now, payload)
 	defer x.returnToPool()
 	if x.failure = err; err == nil && x.program.isSingle(registry.OpcodeListKeys) {
-		x.runListKeys(&x.program.instructions[0], rows)
+		x.raiseInterval(tombstone)
+		bounds = x.runListKeys(&x.program.instructions[0], rows)
 	} else if err == nil {
 		x.runCountKeys(&x.program.instructions[0], rows, math.MaxInt)
 	}
-	return x.copyReply()
+	return x.copyReply(), bounds
 }
 
 // runCountKeys replies with the number of keys in the slots that a DBSIZE names. The partition has others only during

@@ -24,15 +24,22 @@ func parseListKeys(_ *registry.Spec, arguments [][]byte) (registry.Instruction, 
 }
 
 // runListKeys replies with the matching keys of the slots that a KEYS names. Like SCAN, it omits an expired key without removing it.
-func (x *executor) runListKeys(i *registry.Instruction, rows rowformat.RowScanner) {
+// The deadline of such a key counts as a tombstone in bounds, which are those of the matching keys.
+func (x *executor) runListKeys(i *registry.Instruction, rows rowformat.RowScanner) (bounds ExpiryBounds) {
 	var slots slotmap.Table
 	var matches registry.Reply
 	var matchCount, examinedCount, examinedBytes int
 	var err error
 	visitRow := func(storageKey, encoded []byte) bool {
-		if x.hasLiveValue(encoded) {
+		stored, isLive := x.decodeListedRecord(encoded)
+		keyBounds := ExpiryBounds{stored.Tombstone, stored.Deadline}
+		if isLive {
 			examinedCount++
-			if key := rowformat.GetClientKey(storageKey); registry.MatchPattern(i.Words[0], key) {
+		} else {
+			keyBounds = ExpiryBounds{LatestTombstone: max(stored.Tombstone, stored.Deadline)}
+		}
+		if key := rowformat.GetClientKey(storageKey); (isLive || keyBounds.LatestTombstone > bounds.LatestTombstone) && registry.MatchPattern(i.Words[0], key) {
+			if bounds.MergeBounds(keyBounds); isLive {
 				matches.WriteBulk(key)
 				matchCount++
 			}
@@ -49,8 +56,9 @@ func (x *executor) runListKeys(i *registry.Instruction, rows rowformat.RowScanne
 	}
 	if err != nil {
 		x.reply.WriteError(err)
-		return
+		return ExpiryBounds{}
 	}
 	x.reply.WriteArrayHeader(matchCount)
 	x.reply.WriteEncoded(matches.Buffer)
+	return bounds
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 func TestKeys(t *testing.T) {
@@ -67,3 +68,16 @@ func TestPatternsWithTagsMatchRedis(t *testing.T) {
 }
 
 func sortWords(reply string) []string { return slices.Sorted(strings.FieldsSeq(reply)) }
+
+// A snapshot is later than the interval of its KEYS, so a key may have been removed in between.
+func TestKeysOmitsKeysThatTheTombstoneOfAMatchingKeyExpires(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("MULTI SET {e}a 1 PX 500; SET {e}b 1 PX 500; SET {e}c 1 PX 900")
+	earlier := database.getInterval()
+	database.runScript("advance 1s\nGET {e}a")
+	for pattern, expected := range map[string]string{"*": "*1\r\n$4\r\n{e}c\r\n", "*b": "*1\r\n$4\r\n{e}b\r\n"} {
+		if reply := command.ReadSnapshot(database.state, earlier, compileLine(t, "KEYS "+pattern).Payload); string(reply) != expected {
+			t.Errorf("KEYS %s replies %q, expected %q", pattern, reply, expected)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func (x *executor) runScan(i *registry.Instruction) {
 			return false
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.Operand))+len(encoded)/valueBytesPerScanCost
-		if valueType, isLive := x.decodeLiveType(encoded); isLive && (!i.HasOption(registry.OptionType) || valueType == i.Type) &&
+		if stored, isLive := x.decodeListedRecord(encoded); isLive && (!i.HasOption(registry.OptionType) || stored.Type == i.Type) &&
 			(!i.HasOption(registry.OptionPattern) || registry.MatchPattern(i.Operand, key)) {
 			page.WriteBulk(key)
 			keyCount++
@@ -149,15 +149,9 @@ func (x *executor) runScan(i *registry.Instruction) {
 	x.reply.BulkBytes += page.BulkBytes
 }
 
-// hasLiveValue reports whether an encoded record has a value that has not expired. A malformed one fails the program.
-func (x *executor) hasLiveValue(encoded []byte) bool {
-	_, isLive := x.decodeLiveType(encoded)
-	return isLive
-}
-
-func (x *executor) decodeLiveType(encoded []byte) (valueType rowformat.ValueType, isLive bool) {
-	var stored rowformat.Record
+// decodeListedRecord returns a record, and whether it has a value that has not expired. A malformed one fails the program.
+func (x *executor) decodeListedRecord(encoded []byte) (stored rowformat.Record, isLive bool) {
 	x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded))
 	x.convertStoredDeadline(&stored)
-	return stored.Type, stored.HasValue && !stored.IsExpired(x.now.earliest)
+	return stored, stored.HasValue && !stored.IsExpired(x.now.earliest)
 }

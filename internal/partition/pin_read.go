@@ -3,14 +3,15 @@ package partition
 import (
 	"context"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
-// It omits the keys that had expired at expiryTime.
-func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, payload []byte) router.Reply {
+// It omits the keys that had expired at expiryTime, or that tombstone expires. A reply with keys has passed command.AddExpiryBounds.
+func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, tombstone order.Milliseconds, payload []byte) router.Reply {
 	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
 		return router.ReplyRestoring
 	}
@@ -25,5 +26,7 @@ func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime ord
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
 	now.Earliest = min(now.Earliest, expiryTime)
-	return p.scanSnapshot(ctx, pin.Snapshot, now, payload)
+	return p.scanSnapshot(ctx, pin.Snapshot, now, func(rows command.KeyCounter, now order.Interval) []byte {
+		return command.AddExpiryBounds(command.ReadSnapshotPart(rows, now, tombstone, payload))
+	})
 }

@@ -60,17 +60,19 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Re
 	if movedReply != nil {
 		return *movedReply
 	}
-	return p.scanSnapshot(ctx, snapshot, now, read.operation.Payload)
+	return p.scanSnapshot(ctx, snapshot, now, func(rows command.KeyCounter, now order.Interval) []byte {
+		return command.ReadSnapshot(rows, now, read.operation.Payload)
+	})
 }
 
-// scanSnapshot runs the KEYS or DBSIZE in payload. The caller holds scanSemaphore.
-func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Snapshot, now order.Interval, payload []byte) router.Reply {
+// scanSnapshot runs a KEYS or DBSIZE by readRows. The caller holds scanSemaphore.
+func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Snapshot, now order.Interval, readRows func(command.KeyCounter, order.Interval) []byte) router.Reply {
 	earliest, err := p.options.Monitor.WaitForLowerEnd(ctx)
 	if err != nil {
 		return p.getRefusal(replica.OutcomeNoQuorum)
 	}
 	now.Earliest = min(now.Earliest, earliest)
-	reply := command.ReadSnapshot(cancelableSnapshot{snapshot, ctx}, now, payload)
+	reply := readRows(cancelableSnapshot{snapshot, ctx}, now)
 	if ctx.Err() != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}

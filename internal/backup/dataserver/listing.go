@@ -49,10 +49,11 @@ type listingStart struct {
 }
 
 type pinnedListing struct {
-	Snapshot   admin.CutSnapshot `json:"snapshot"`
-	Payload    []byte            `json:"payload"`
-	Timeout    time.Duration     `json:"timeout"`
-	ExpiryTime order.Timestamp   `json:"expiry_time"`
+	Snapshot   admin.CutSnapshot  `json:"snapshot"`
+	Payload    []byte             `json:"payload"`
+	Timeout    time.Duration      `json:"timeout"`
+	ExpiryTime order.Timestamp    `json:"expiry_time"`
+	Tombstone  order.Milliseconds `json:"tombstone"`
 }
 
 // pinListingCut returns a cut with every write that was acknowledged before the call. The caller must release it.
@@ -142,12 +143,20 @@ func (s *Server) readListing(ctx context.Context, pinned *listingCut, operation 
 	if err != nil {
 		return resp.AppendError(nil, "ERR "+err.Error())
 	}
+	return command.ApplyExpiryBounds(func(tombstone order.Milliseconds) ([]byte, command.ExpiryBounds) {
+		return s.readListingParts(ctx, pinned, parts, tombstone, operation.Deadline)
+	})
+}
+
+func (s *Server) readListingParts(
+	ctx context.Context, pinned *listingCut, parts []command.Operation, tombstone order.Milliseconds, deadline time.Time,
+) (reply []byte, bounds command.ExpiryBounds) {
 	replies := make([][]byte, len(parts))
 	var calls sync.WaitGroup
 	for index, part := range parts {
 		calls.Go(func() {
 			name := admin.CutSnapshot{ID: pinned.id, Partition: part.Partition, Position: pinned.Positions[part.Partition]}
-			request := pinnedListing{name, part.Payload, time.Until(operation.Deadline), pinned.expiryTime}
+			request := pinnedListing{name, part.Payload, time.Until(deadline), pinned.expiryTime, tombstone}
 			var err error
 			if replies[index], err = rpc.CallNode[[]byte](ctx, s.Calls, pinned.nodes[part.Partition], methodListPinnedKeys, request); err != nil {
 				replies[index] = router.ReplyNoQuorum.Data
@@ -158,7 +167,12 @@ func (s *Server) readListing(ctx context.Context, pinned *listingCut, operation 
 		})
 	}
 	calls.Wait()
-	return router.MergeListings(replies)
+	for index := range replies {
+		var partBounds command.ExpiryBounds
+		replies[index], partBounds = command.CutExpiryBounds(replies[index])
+		bounds.MergeBounds(partBounds)
+	}
+	return router.MergeListings(replies), bounds
 }
 
 func (s *Server) listPinnedKeys(ctx context.Context, request pinnedListing) (reply []byte, err error) {
@@ -169,7 +183,7 @@ func (s *Server) listPinnedKeys(ctx context.Context, request pinnedListing) (rep
 		return nil, admin.ErrCutLost
 	}
 	err = local.UsePin(partition.PinID(request.Snapshot.ID), request.Snapshot.Position, func(pin *partition.Pin) error {
-		reply = local.ListPinnedKeys(ctx, pin, request.ExpiryTime, request.Payload).Data
+		reply = local.ListPinnedKeys(ctx, pin, request.ExpiryTime, request.Tombstone, request.Payload).Data
 		return nil
 	})
 	return reply, err
