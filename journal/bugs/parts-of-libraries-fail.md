@@ -8,6 +8,16 @@ Row R4, and the script `worker_exits_after_outage`. Models that tested the libra
 | `reset` of limits | Its script calls `KEYS` | A script that reads every partition |
 | rq's `Queue.empty` and `Queue.delete` | Its script builds keys outside the slots of `KEYS` | Undeclared keys in any slot |
 | `onetrip_exec` on two slots in a pipeline of ioredis's cluster client | The library refuses it by its own table of keys | A change in the library, or another encoding of the call |
-| A busy rq or Celery worker whose site is cut off for 5 s | Both reconnect after a lost connection, and exit at an error reply. Celery pops a task and then records it, so a refusal in between loses it | Closing the connection instead of `-NOQUORUM`, which turns a definite refusal into an unknown outcome for every client |
+| A busy rq or Celery worker whose site is cut off for 5 s | Both exit at an error reply. Celery pops a task and then records it, so a refusal in between loses it | A change in the library; see below |
 
-No fix was tried. The first three are new features.
+The first three are new features, and ioredis sends nothing for the fourth.
+
+## No reply keeps a busy worker running
+
+Without a majority, a node can answer a write with an error, close the connection, or stay silent. Silence breaks the promises that such a write is refused, and within 4 s.
+
+Closing was the proposed fix. But rq 2.4.1 retries a lost connection only while it waits for a job. Anywhere else, `Worker.work` quits at any exception.
+Against Redis 8.8, which was killed for 5 s, a busy worker exited with `ConnectionError` in 3 of 3 runs. So it needs a supervisor with Redis too.
+
+Celery's pop commits before the outage, and its record cannot commit during it. No node can undo the pop, since it is the same request as that of a consumer that records nothing.
+Whether Celery keeps the task after a closed connection was not tested.

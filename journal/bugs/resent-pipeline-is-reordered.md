@@ -42,6 +42,39 @@ A model that reviewed this fix found that it missed a script that calls `TOKEN`.
 **Cost.** A hash of the token, or of an `FCALL` or a script's arguments, and one lookup under a mutex for each write with a token; up to about 6 MB; one more retry of such a write, even if the later one had another key.
 
 **What remains.** The order is still lost if the resend reaches another node or a restarted one, arrives before the node sees the close or refuses W1, or loses its replies too, and if W1 has no token.
-A full fix needs W2's proposal to name the unconfirmed tokens before it, and every replica to record them, which is a new format and was not built.
 
 **Tests.** `server.TestResentWriteThatWasOvertakenIsRefused` and `clients.TestResentPipelineKeepsOrderAfterPartialRefusal`. `clients.TestPipelineResentAtAnotherNodeKeepsOrderAfterPartialRefusal` is expected to fail.
+
+## No fix is complete
+
+The first argument left finitely many further refusals open, and closing the connection. This one covers both. It holds for any state that the cluster keeps, replicated or not.
+
+Take a library that resends its whole pipeline when its connection ends, and nodes that cannot see where a pipeline ends. Once W1 has been refused, the cluster is healthy and idle. These cannot all hold:
+
+1. **Progress.** A caller that repeats a write with its token eventually gets it committed, also if that token was refused before. It may use any connection, and a new one for each attempt.
+2. **No induced repeat.** Without a lost connection or a failed node, no write runs twice.
+3. **Order.** No pipeline gets success for W1 and a later write of its key while W1 took effect last.
+
+Connection C carries an `INCR` without a token, which commits, then W1, which is refused, and then W2, W2, and so on. The network delays each until the one before is answered.
+
+- *The node cannot close C.* C may carry one unfinished pipeline, whose resend would repeat the `INCR`, against 2.
+- *So some W2 commits.* C may instead be the only connection of a pool, whose second caller repeats W2, so 1 applies. Let the pipeline end with that W2, and let the network lose its reply and C.
+- *The library resends the pipeline.* Whenever W1 is refused, let the network lose that connection before it delivers a W2. The nodes then receive what they would from a caller that repeats
+  the `INCR` and W1 on a new connection each time. By 1, some W1 commits.
+- *That connection survives.* Its last W2 is a repeat of a committed write, and by 1 gets its recorded reply. The program has two successes, and W1 took effect last, against 3.
+
+If W1 has no token, it need not even be refused. It commits on C before W2 does, and [again in the resend](guard-on-another-connection.md#why-no-server-can-fix-the-rest), where W2 only repeats its reply.
+
+The proof needs one lost connection for each further refusal. So it does not exclude a fix for a bounded number of resends, such as the one of the expected failure.
+
+## Attempts
+
+The first two were built on the connection, and run three times with go-redis against a server whose backend refuses one write. The others were only designed.
+
+| Attempt | Result |
+| --- | --- |
+| After a refusal, the connection refuses every write with a token | None of the pool's next 99 writes succeeded, on a healthy backend |
+| It closes instead of running such a write | The order held. But with W2 20 ms behind, the pipeline's `INCR` ran twice, without any network fault |
+| Refuse only the W2 that arrived before W1's refusal was sent | It misses the delayed W2 of the script and of both tests. It also needs a new flag through both routers, admission and the replica, since W2 is already in flight |
+| Refuse W1 if a write that is buffered behind it has a recorded token | It misses a resend that arrives in parts, as in the script. A program that repeats a partly refused pipeline would be refused without end |
+| W2 marks the tokens of its connection's earlier unconfirmed writes at every replica, and a mark refuses its token once | It would cover one resend at any node. But under overload on a hot key nearly every refusal then costs a replicated row, and its retry a second proposal, where it now costs neither. A W2 in flight must name all writes in flight before it, in any slot |
