@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -82,14 +84,25 @@ func (s *pageStore) GetPage(id btree.PageID) ([]byte, error) {
 	x := s.executor
 	s.key = s.buildKey(id)
 	if write := x.collections.pages.writesByKey[s.key]; write != nil {
-		return write.data, s.chargeBytes(pageAccessBytes + len(write.data)/bufferedPageDiscount)
+		return write.data, s.chargeBytes(x.computeBufferedPageCharge(len(write.data)))
 	}
 	data, _ := x.state.Get(s.key[:])
 	return data, s.chargeBytes(pageAccessBytes + len(data))
 }
 
 // bufferedPageDiscount divides the charge for a page that the execution has written, and that needs no copy from the store.
-const bufferedPageDiscount = 4
+// searchedPageDiscount divides the whole charge of such a page, in a command that only searches it.
+const bufferedPageDiscount, searchedPageDiscount = 4, 5
+
+// computeBufferedPageCharge returns the charge for a page that the execution has written. A command with the flag "fast"
+// takes logarithmic time for each member, whereas any other may visit each entry of the page.
+func (x *executor) computeBufferedPageCharge(pageBytes int) int {
+	charge := pageAccessBytes + pageBytes/bufferedPageDiscount
+	if x.caller != nil && x.GetClusterVersion() >= 2 && slices.Contains(x.caller.Invocation.Spec.Flags, "fast") {
+		return charge / searchedPageDiscount
+	}
+	return charge
+}
 
 func (s *pageStore) PutPage(id btree.PageID, data []byte) {
 	_ = s.chargeBytes(s.executor.collections.pages.putPage(s.buildKey(id), data)) // runInstructions checks the total.

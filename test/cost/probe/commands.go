@@ -106,3 +106,21 @@ func listCommandRequests() (requests []request) {
 	}
 	return requests
 }
+
+// listRewriteRequests has transactions in which each command changes members all over the pages that earlier ones have written.
+func listRewriteRequests() (requests []request) {
+	const maxMemberBytes, maxCommandBytes, memberStride = 28, 32, 7919
+	for _, batchSize := range []int{1, 30, repeatCount} {
+		requests = append(requests, request{name: fmt.Sprintf("rewrites of %d scores", batchSize), buildCommands: func() (commands [][][]byte) {
+			for commandIndex := range command.MaxRequestBytes / (maxCommandBytes + batchSize*maxMemberBytes) {
+				arguments := expandTemplate("ZADD {k}sorted", 0)
+				for index := commandIndex * batchSize; index < (commandIndex+1)*batchSize; index++ {
+					arguments = append(arguments, fmt.Append(nil, index*memberStride%(memberCount+1)), fmt.Append(nil, 1+index*memberStride%memberCount))
+				}
+				commands = append(commands, arguments)
+			}
+			return commands
+		}})
+	}
+	return requests
+}

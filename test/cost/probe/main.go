@@ -116,7 +116,7 @@ func main() {
 		log.Fatal("the probe has no coverage counters")
 	}
 	exitCode := 0
-	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests()) {
+	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests(), listRewriteRequests()) {
 		if index%*shardCount == *shardIndex && selection.MatchString(r.name) && !measureRequest(state, r) {
 			exitCode = 1
 		}
