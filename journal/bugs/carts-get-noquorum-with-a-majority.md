@@ -23,14 +23,45 @@ The longer query interval of 0f74655d was left out, since the tests have no erro
 | `TestFailoverOfPartnerOnLongLinksRefusesNoCommandElsewhere`, 400 commands | 104 `-NOQUORUM` | 20 `-OVERLOADED` |
 | `TestPipelineOfAlternatingHoldsAndCartsGetsNoError`, 2,000 calls with syncs of 8 ms | 1,463 `-NOQUORUM`, 19 `-OVERLOADED` | 1,447 `-OVERLOADED` |
 
+## The second set of fixes
+
+After those, `carts_give_noquorum_without_fault` gave 2,498 `-NOQUORUM` and 18,051 `-UNKNOWN` at 26,000 writes/s, and a pipeline that alternates holds and carts advanced by one pair for each negotiation.
+
+6. **Queries starved the exchange.** Every pending piece asked its partner and a peer for inputs each 50 ms, although only the head of a queue can get one. A queue of 400 pieces then executed 15 a second instead of 230.
+   The interval of a piece that does not lead its queues now quadruples, up to 500 ms. `TestHotCartsOnBusyProcessorsAreOnlyRefused` had 305 `-NOQUORUM` and 393 `-UNKNOWN`, and has none.
+7. **Writes were proposed behind a chain that outlasted their timeout.** A request that is no piece now stays unassigned while a queue of its keys is two rounds behind, or proportionally less if it has used part of its timeout.
+   After half of that it gets `-OVERLOADED`. Test: `TestWritesBehindABacklogOfTransactionsAreOnlyRefused`.
+8. **The first suspension looked like an outage after 50 ms,** since its wait counted from its decision. It now counts from the last advance of the stable position. Test: `TestSuspensionOfAMovingQueueIsNoOutage`.
+9. **A piece could not offer behind an unassigned request.** It now does, and assigns up to 16 such requests just below its own timestamp. `TestPipelineOfAlternatingHoldsAndCartsGetsNoError` takes 0.3 s without an error.
+10. **A pipeline alternated between the lanes.** A request cannot name a predecessor in the other lane, so it waited a round trip, and a partner's exclusion moves single pieces.
+    A request that has waited for a round now follows its predecessor to the retry lane. `TestShortPausesOfTwoSitesRefuseNoPipelinedScriptElsewhere` had 370 `-OVERLOADED`, and has none in eight seeds.
+    Moving only pieces made it worse, with 442 to 1,052.
+
+No message or result of execution changed.
+
+### Cost
+
+While a piece is pending, each other request costs one lookup for each key before its proposal. During a partner's failover, a write on a blocked key can take a round longer, since it is proposed afterwards.
+
+### The suspected regression of 8006f5c9
+
+The node simulator shows the script's errors with nine nodes that each lose 60 to 75% of their time in stalls of 10 to 30 ms. These are the sums of four such loads, of 12,000 to 26,000 writes/s for 4 s, with one run each.
+
+| Code | `-UNKNOWN` | Range of the four | `-NOQUORUM` |
+| --- | --- | --- | --- |
+| The parent of 8006f5c9 | 3,970 | 177 to 2,495 | 53,289 |
+| 8006f5c9 | 1,138 | 0 to 441 | 1,121 |
+| 6a67d0c6 | 6,196 | 84 to 3,187 | 2,890 |
+| With fixes 6 to 8 | 56 | 0 to 49 | 36 |
+
+So these runs do not show that 8006f5c9 added `-UNKNOWN`: the schedule changes the count more than the commit does. Its mechanism was real, and fix 7 removes it.
+
 ## What remains
 
-- `carts_give_noquorum_without_fault` still fails, one step later. In one run each on four cores, 05be01f4 gave 37,101 `-NOQUORUM` at 20,000 writes/s, where this code gives only 19,859 `-OVERLOADED`.
-  At 26,000 it gives 2,498 `-NOQUORUM` and 18,051 `-UNKNOWN`, with up to 8,965 suspended proposals. The script never reached that step with 05be01f4.
-  Fix 1 probably turns refusals into unknown outcomes there, since writes of one slot now queue behind a suspended chain that still moves. The next attempt should refuse those with `-OVERLOADED` while the partners send inputs.
-- On real processes `node_failure_refuses_carts_elsewhere` passes, and `mixed_pipeline_gets_noquorum` has 1,401 `-OVERLOADED` of 4,000 and no other error.
-- The last two tests require that only `-OVERLOADED` occurs, and are expected to fail on that. In a failover it comes from the window of 32 pieces on a key that is behind.
-- A pipeline that alternates holds and carts on one key still advances by one pair for each negotiation. A piece could offer behind an unassigned request only if that request got a timestamp between two scheduled pieces.
-- `TestHotCartsOnBusyProcessorsAreOnlyRefused` and `TestShortPausesOfTwoSitesRefuseNoPipelinedScriptElsewhere` are still expected to fail.
-
-The failover showed in the core simulator only under `fast-quorum`. Two scenarios of the node simulator under `auto` did not show it.
+- A replica notices a backlog only a round trip and 200 ms after the rate rises. If the carts that it has admitted by then need over 2.5 s, the last get `-UNKNOWN`, and so do some writes that follow at once.
+  Later commands of those connections on the same keys get `-NOQUORUM`. That takes exchanges of about 5 ms and more.
+  Expected to fail: `TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused` and `TestOverloadWithATenthOfCartsIsOnlyRefused`, which had 0 to 46 `-UNKNOWN` in four seeds.
+  A window from the measured delay of offers was considered and not built. That delay was under 3 ms where a queue advanced every 4 to 8 ms, and one pause would refuse pipelines that succeed today.
+- Fix 9 does not apply to a script between two carts, which needs a microsecond of its own, nor at a site with a delegate.
+- `TestFailoverOfPartnerOnLongLinksRefusesNoCommandElsewhere` is expected to fail on `-OVERLOADED`, from the window of 32 pieces on a key that is behind.
+  The failover showed in the core simulator only under `fast-quorum`. Two scenarios of the node simulator under `auto` did not show it.

@@ -23,7 +23,7 @@ These scripts passed once each: `sweep_spreads_partner_outage`, `suspended_scrip
 | New | 1,765 and 25,759 | 2,223 and 5,231 |
 | 05be01f4 | 1,397 and 10183 | 14,532 and 23470 |
 
-The probable cause of more `-UNKNOWN` is that since 8006f5c9 requests queue behind suspended proposals. That was not isolated.
+The probable cause of more `-UNKNOWN` is that since 8006f5c9 requests queue behind suspended proposals. [Simulations](../bugs/carts-get-noquorum-with-a-majority.md#the-suspected-regression-of-8006f5c9) later did not confirm it.
 
 ## Changed tests
 

@@ -14,7 +14,7 @@ import (
 // peers, which ask theirs. A query that cannot be answered yet is dropped, and its sender repeats it (rules X7 and X9).
 
 const (
-	// maxQueryInterval applies until a suspended piece is stalled, and suspendedQueryInterval afterwards.
+	// maxQueryInterval applies to a piece that leads its queues, until a suspended piece is stalled. suspendedQueryInterval bounds the others.
 	maxQueryInterval, suspendedQueryInterval = 50 * time.Millisecond, 500 * time.Millisecond
 	// maxQueriedPieces bounds the pieces that one tick asks about.
 	maxQueriedPieces = 2048
@@ -105,8 +105,11 @@ func (r *Replica) queryMissingInputs() {
 		}
 		r.positions.needsSnapshot = r.positions.needsSnapshot || c.isCollected
 		interval := min((now-c.coveredAt)/4, maxQueryInterval)
-		if c.proposal.isSuspended && r.isSuspensionStalled() {
+		switch {
+		case c.proposal.isSuspended && r.isSuspensionStalled():
 			interval = suspendedQueryInterval
+		case !c.proposal.leadsAllQueues(): // Its partners usually wait too, and queries for a whole queue would slow the exchange of its head.
+			interval = min(3*(c.queriedAt-c.coveredAt), suspendedQueryInterval)
 		}
 		if now-c.queriedAt > interval && queriedCount < maxQueriedPieces {
 			c.queriedAt, queriedCount = now, queriedCount+1

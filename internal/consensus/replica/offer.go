@@ -167,8 +167,9 @@ func (r *Replica) makeOffers() {
 // makeOffer does nothing while the piece is unlikely to be issued.
 func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 	t, q := &r.transactions.negotiations, n.request
+	r.followRetryLane(q, e)
 	s, lead := r.selectStream(q, e)
-	minimum, canFollow := n.boundPredecessors(s)
+	minimum, canFollow := n.boundPredecessors(s, r.listInterleavedRequests(n, s))
 	needsPacing := len(q.Payload) > maxUnsplitBytes || r.hasSlowLinks()
 	if !canFollow || s.horizon == order.MaxTimestamp || needsPacing && !q.isPaced || r.checkRequest(q) != ClaimValid {
 		return
@@ -186,7 +187,7 @@ func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 	}
 	// A random increment makes it unlikely that two transactions get one timestamp.
 	nonce := attemptID(r.random())
-	t.lastOfferTime = max(r.now.Timestamp, min(t.lastOfferTime, r.now.Timestamp.Add(offerMargin))) + timestampStep*order.Timestamp(1+nonce>>60)
+	t.lastOfferTime = max(r.now.Timestamp, min(t.lastOfferTime, r.now.Timestamp.Add(offerMargin))) + timestampStep*order.Timestamp(1+maxInterleavedCount+nonce>>60)
 	made := offer{
 		partition: r.transactions.partition, round: n.round, nonce: nonce, voidAttempt: n.agreement.attempt, epoch: e.number,
 		time: t.lastOfferTime, minimum: max(minimum, s.horizon, r.transactions.suspension.highestTimestamp), retryLead: lead,
@@ -200,16 +201,19 @@ func (r *Replica) makeOffer(n *negotiation, e *epoch) {
 }
 
 // boundPredecessors returns the timestamp that a piece in s must exceed, and false if it could not name its predecessors (rule 8).
-func (n *negotiation) boundPredecessors(s *stream) (minimum order.Timestamp, canFollow bool) {
-	for _, predecessor := range n.request.predecessors {
-		switch earlier := predecessor.negotiation; {
-		case predecessor.isFinished || s.canName(predecessor.attempt):
-		case earlier == nil:
-			return 0, false
-		case earlier.isIn(stateScheduled) && earlier.agreement.lane == s.id.getLane():
-			minimum = max(minimum, earlier.agreement.timestamp)
-		case !earlier.isIn(stateOffered) || !n.includesPartitions(earlier.Partitions): // Otherwise its offers are all earlier.
-			return 0, false
+// interleaved is the result of listInterleavedRequests.
+func (n *negotiation) boundPredecessors(s *stream, interleaved []*request) (minimum order.Timestamp, canFollow bool) {
+	for _, q := range append(slices.Clip(interleaved), n.request) {
+		for _, predecessor := range q.predecessors {
+			switch earlier := predecessor.negotiation; {
+			case predecessor.isFinished || s.canName(predecessor.attempt) || slices.Contains(interleaved, predecessor):
+			case earlier == nil:
+				return 0, false
+			case earlier.isIn(stateScheduled) && earlier.agreement.lane == s.id.getLane():
+				minimum = max(minimum, earlier.agreement.timestamp+order.Timestamp(len(interleaved))*timestampStep)
+			case !earlier.isIn(stateOffered) || !n.includesPartitions(earlier.Partitions): // Otherwise its offers are all earlier.
+				return 0, false
+			}
 		}
 	}
 	return minimum, true

@@ -83,8 +83,16 @@ func (r *Replica) newRequestPacer() requestPacer {
 	return requestPacer{budget: budget, isPaused: budget < 0, minRemainingTime: r.updateMinRemainingTime()}
 }
 
-// paceRequest reports whether the links can take q now. It refuses q if its payload is still being spread a round before its deadline.
+// paceRequest reports whether the links and the queues of its keys can take q now. It refuses q if those are still behind
+// after half of its timeout, or its payload is still being spread a round before its deadline.
 func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
+	r.followRetryLane(q, e)
+	if r.exceedsRemainingTime(q) {
+		if q.deadline-r.now.Monotonic < r.limits.RequestTimeout/2 {
+			q.deliverResult(OutcomeOverloaded, nil)
+		}
+		return false
+	}
 	// A large payload is exempt, since the links have carried it by the time of its attempt.
 	if pacer.minRemainingTime > 0 && !q.IsRead && len(q.Payload) <= maxUnsplitBytes && q.deadline-r.now.Monotonic < pacer.minRemainingTime {
 		q.deliverResult(OutcomeOverloaded, nil)

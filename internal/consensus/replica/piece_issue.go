@@ -132,7 +132,7 @@ func (r *Replica) assignPiece(n *negotiation, e *epoch) bool {
 	isLate := agreed.participants[agreed.findParticipant(r.transactions.partition)].epoch != e.number || agreed.timestamp <= s.horizon
 	lead := max(agreed.retryLead+r.estimateForwardDelay(s), agreed.timestamp.Sub(r.now.Timestamp)-s.role.Offset) // schedulePiece may advance it.
 	if isLate || r.checkRequest(q) != ClaimValid || r.isRefusedForPartner(&q.Request) || q.IsAbandoned != nil && q.IsAbandoned() ||
-		!r.assignAttempt(q, s, lead) {
+		!r.assignInterleavedRequests(n, s) || !r.assignAttempt(q, s, lead) {
 		return false
 	}
 	p := q.attempt

@@ -44,9 +44,25 @@ func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
 // exceedsKeyBacklog reports whether a piece on keys must be refused because pieces on many keys wait for each other, which fills no
 // window. The limit is from one round to two. It derives from the random ID, so that all participants refuse the same transactions.
 func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, transaction *Transaction) bool {
-	bound, limit := r.transactions.decided, max(r.roundTimeout, minRoundTimeout)
-	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit - time.Duration(transaction.ID%uint64(limit)))
-	return r.arePartnersExecuting(transaction.Partitions, r.now.Monotonic-minRoundTimeout) && slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+	round := max(r.roundTimeout, minRoundTimeout)
+	return r.arePartnersExecuting(transaction.Partitions, r.now.Monotonic-minRoundTimeout) && r.hasKeyBacklog(keys, round+time.Duration(transaction.ID%uint64(round)))
+}
+
+// exceedsRemainingTime reports whether a proposal of q, which is no piece, could time out behind pieces, with an unknown outcome.
+// With a whole timeout left, the limit is that at which exceedsKeyBacklog refuses every piece, so that new pieces do not starve q.
+func (r *Replica) exceedsRemainingTime(q *request) bool {
+	if len(r.transactions.pieces.pending) == 0 || q.Transaction != nil || q.isCollection {
+		return false
+	}
+	remainingFraction := min(float64(q.deadline-r.now.Monotonic)/float64(r.limits.RequestTimeout), 1)
+	return r.hasKeyBacklog(r.listAwaitedKeys(q), time.Duration(2*remainingFraction*float64(max(r.roundTimeout, minRoundTimeout))))
+}
+
+// hasKeyBacklog reports whether the queue of one of keys is more than limit behind the decided position.
+func (r *Replica) hasKeyBacklog(keys []order.KeyHash, limit time.Duration) bool {
+	bound := r.transactions.decided
+	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit)
+	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
 		queue := r.scheduler.keys.getQueue(key)
 		return len(queue) > 0 && queue[0].position.Epoch <= bound.Epoch && queue[0].position.Timestamp < bound.Timestamp
 	})

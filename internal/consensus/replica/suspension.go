@@ -211,7 +211,7 @@ func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 		}
 	}
 	if putEntry(&t.proposals, p.id, p); len(t.queue) == 0 {
-		t.waitStart = r.now.Monotonic - suspensionDelay
+		t.waitStart = max(r.progress.advancedAt, r.now.Monotonic-suspensionDelay)
 	}
 	t.queue, t.highestTimestamp = append(t.queue, p), max(t.highestTimestamp, p.timestamp)
 	t.addCounts(p, 1)

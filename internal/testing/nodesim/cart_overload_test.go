@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // countReplies sends rate commands a second in an open loop, to the first node of each site in turn.
@@ -91,11 +89,8 @@ func TestHotCartsOnBusyProcessorsAreOnlyRefused(t *testing.T) {
 		if counts["OK"] == 0 {
 			t.Fatal("no cart was executed")
 		}
-		knownissue.ExpectFailure(t, func() error {
-			if counts["OK"]+counts["OVERLOADED"] < cartRate*seconds {
-				return fmt.Errorf("the carts have the replies %v; expected only OK and OVERLOADED", counts)
-			}
-			return nil
-		})
+		if counts["OK"]+counts["OVERLOADED"] < cartRate*seconds {
+			t.Errorf("the carts have the replies %v; expected only OK and OVERLOADED", counts)
+		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -74,8 +73,7 @@ func TestPipelineOfAlternatingHoldsAndCartsGetsNoError(t *testing.T) {
 			replies.addReply(call.Err())
 		}
 		t.Logf("the pipeline took %v", time.Since(start))
-		testutil.RequireNoError(t, replies.checkCodes(callCount, "OK", "OVERLOADED"))
-		knownissue.ExpectFailure(t, func() error { return replies.checkCodes(callCount, "OK") })
+		testutil.RequireNoError(t, replies.checkCodes(callCount, "OK"))
 	})
 }
 
@@ -131,6 +129,6 @@ func TestShortPausesOfTwoSitesRefuseNoPipelinedScriptElsewhere(t *testing.T) {
 			time.Sleep(80 * time.Millisecond)
 		}
 		senders.Wait()
-		knownissue.ExpectIntermittentFailure(t, func() error { return replies.checkCodes(scriptCount*len(healthySites), "OK") })
+		testutil.RequireNoError(t, replies.checkCodes(scriptCount*len(healthySites), "OK"))
 	})
 }

@@ -3,10 +3,15 @@
 package nodesim
 
 import (
+	"context"
 	"flag"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -31,5 +36,30 @@ func TestCartsDoNotDelayOtherWrites(t *testing.T) {
 		if mean, p99 := measureFloors(0.1, "writes_except_carts"); mean > baseMean+0.02 || p99 > baseP99+0.1 {
 			t.Error("expected the other writes to lose at most 0.02 floors on average, and 0.1 at p99")
 		}
+	})
+}
+
+// The stalls stand for nine nodes that share three cores, so each exchange of inputs takes milliseconds.
+func TestOverloadWithATenthOfCartsIsOnlyRefused(t *testing.T) {
+	const duration, stolenFraction, meanStall = 3 * time.Second, 0.7, 30 * time.Millisecond
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		load := keepFirstSites(newBookingLoad(t, duration), 3)
+		load.WritesPerSecond, load.Hot.KeyCount, load.Booking.CartShare = 20000, 30, 0.1
+		result := runScenario(t, Scenario{Seed: seed, Workload: load, NodesPerSite: 3, InjectFaults: func(_ context.Context, c *Cluster) error {
+			for index, m := range c.ListMachines() {
+				go stallRandomly(m, rand.New(rand.NewPCG(seed, uint64(index))), stolenFraction, meanStall, duration+ReplyLimit)
+			}
+			return nil
+		}})
+		counts := result.Overall.Errors
+		if counts.Overloaded == 0 {
+			t.Fatalf("the errors are %+v, expected an overload", counts)
+		}
+		knownissue.ExpectIntermittentFailure(t, func() error {
+			if counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
+				return fmt.Errorf("the errors are %+v, expected only -OVERLOADED", counts)
+			}
+			return nil
+		})
 	})
 }

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// runPieceBacklog submits a burst of transactions on one key whose inputs each take exchangeDelay. From writeStart on, another site
+// submits writes of the key. The results are those of the first partition.
+func runPieceBacklog(t *testing.T, pieceCount int, exchangeDelay time.Duration) (pieces, writes []*Operation) {
+	t.Helper()
+	const negotiationDuration, writeStart, writeInterval = 20 * time.Millisecond, 700 * time.Millisecond, 10 * time.Millisecond
+	p := NewPartitions(Options{RoundTrips: GetRingRoundTrips(loadSiteCount), Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: 1}, 2)
+	for _, c := range p.Clusters {
+		testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, loadSiteCount, c.GetSites())))
+	}
+	first := p.Clusters[0]
+	testutil.RequireNoError(t, first.RunFor(time.Second))
+	for range pieceCount {
+		pieces = append(pieces, p.Submit(0, 1, map[slotmap.PartitionID]Command{0: {Keys: []Key{0}}, 1: {Keys: []Key{0}}})[0])
+	}
+	testutil.RequireNoError(t, first.RunFor(negotiationDuration))
+	p.SiteLink = Link{Delay: exchangeDelay}
+	testutil.RequireNoError(t, first.RunFor(writeStart))
+	for elapsed := writeStart; elapsed < 5*time.Second; elapsed += writeInterval {
+		writes = append(writes, first.GetNode(1).Submit(Command{Keys: []Key{0}}))
+		testutil.RequireNoError(t, first.RunFor(writeInterval))
+	}
+	testutil.RequireNoError(t, first.RunFor(5*time.Second))
+	testutil.RequireNoError(t, p.CheckConvergence())
+	return pieces, writes
+}
+
+func checkExecutedOrOverloaded(operations []*Operation) error {
+	counts := map[replica.Outcome]int{}
+	for _, operation := range operations {
+		counts[operation.Result.Outcome]++
+	}
+	if counts[replica.OutcomeExecuted] == 0 || counts[replica.OutcomeExecuted]+counts[replica.OutcomeOverloaded] != len(operations) {
+		return fmt.Errorf("the outcomes are %v; expected OutcomeExecuted, and no other except OutcomeOverloaded", counts)
+	}
+	return nil
+}
+
+func TestWritesBehindABacklogOfTransactionsAreOnlyRefused(t *testing.T) {
+	t.Parallel()
+	_, writes := runPieceBacklog(t, 100, 40*time.Millisecond)
+	testutil.RequireNoError(t, checkExecutedOrOverloaded(writes))
+}
+
+// The fourth piece is suspended after it has led its queue for only 50 ms.
+func TestSuspensionOfAMovingQueueIsNoOutage(t *testing.T) {
+	t.Parallel()
+	_, writes := runPieceBacklog(t, 5, 300*time.Millisecond)
+	testutil.RequireNoError(t, checkExecutedOrOverloaded(writes))
+}
+
+func TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused(t *testing.T) {
+	t.Parallel()
+	pieces, _ := runPieceBacklog(t, 100, 40*time.Millisecond)
+	knownissue.ExpectFailure(t, func() error { return checkExecutedOrOverloaded(pieces) })
+}
