@@ -9,10 +9,10 @@ although a pipeline is promised to be slowed without errors. 05be01f4 refused no
 By reading, the connection limits itself to `InitialPieceWindow` of them, but the replica narrows its window to 32 once the key's queue is 100 ms behind.
 The simulator agrees: with 0.1 ms between the nodes of a site it refuses none, and with 0.5 ms about 2,250.
 
-**Fix.** A connection has a window for such transactions that stays below the replica's: 24, plus those that were answered within about its lowest latency and 100 ms.
-The excess waits in the connection. A fixed limit of 32 would have allowed only about 200 a second.
+**Fix.** A connection has a window for such transactions that stays below the replica's: 24, plus three quarters of those that were answered within about its lowest latency and 100 ms.
+The excess waits in the connection. A fixed limit of 32 would have allowed only about 200 a second. With all of the answered ones, one or two of 3,000 were refused at a round trip of 600 ms.
 
-**Cost.** A burst of them starts slowly, and the commands behind it on its connection wait with it. That includes channels that are idle, or in one partition. Channels with one hash tag are not affected.
+**Cost.** A burst of them starts slowly: in the simulator 3,000 take 2 s at a round trip of 150 ms, and the commands behind it on its connection wait with it. That includes channels that are idle, or in one partition. Channels with one hash tag are not affected.
 Several connections on the same channels still share the capacity of a hot key, and their excess is refused.
 
-**Test.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError`.
+**Tests.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError` and `TestPipelineOfPublicationsOnLongLinksGetsNoError`.

@@ -9,6 +9,8 @@ const (
 	initialPublicationWindow = 24
 	// targetPublicationBacklog is added to the latency for the period of recent replies. A replica tolerates twice as much.
 	targetPublicationBacklog = 100 * time.Millisecond
+	// answeredShare leaves a margin for the difference between the counts of the connection and of a replica.
+	answeredShare = 0.75
 )
 
 // publicationWindow limits a connection's operations with IsPublication. It needs the pipeline's mutex.
@@ -20,7 +22,7 @@ type publicationWindow struct {
 }
 
 func (w *publicationWindow) hasCapacity() bool {
-	return w.inFlightCount < initialPublicationWindow+int(w.answeredCount)
+	return w.inFlightCount < initialPublicationWindow+int(answeredShare*w.answeredCount)
 }
 
 // recordReply takes the lowest latency of the connection's writes.

@@ -39,3 +39,11 @@ func TestPipelineOfPublicationsInTwoPartitionsGetsNoError(t *testing.T) {
 		testutil.RequireNoError(t, p.checkPublicationPipeline("a", "b"))
 	})
 }
+
+func TestPipelineOfPublicationsOnLongLinksGetsNoError(t *testing.T) {
+	runOnEquidistantSites(t, 600*time.Millisecond, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "1", "{b}", "1")
+		time.Sleep(5 * time.Second)
+		testutil.RequireNoError(t, p.checkPublicationPipeline("a", "b"))
+	})
+}
