@@ -13,6 +13,18 @@ import (
 // closes that are this old. Those have usually arrived, even from a quiescent site. Every replica must use the same value.
 const deadlineMargin = 250 * time.Millisecond
 
+// maxExtraMargin covers the longest supported link, and leaves most of its timeout to a write under any RetryLead.
+const maxExtraMargin = 500 * time.Millisecond
+
+// getExtraMargin returns what e adds to deadlineMargin. With early votes no offset sends the closes in advance, so they are as old
+// as the longest one-way delay, which RetryLead covers.
+func (e *epoch) getExtraMargin() time.Duration {
+	if e.configuration.Scheme.EarlyVotes {
+		return min(e.configuration.Scheme.RetryLead, maxExtraMargin)
+	}
+	return 0
+}
+
 // convertDeadline returns the deadline of q by the protocol clock of reading. A forward step of that clock since the
 // submission does not postpone it, because the monotonic clock may have stood still while the router timed q out.
 func (q *request) convertDeadline(reading Clock) order.Timestamp {
@@ -27,7 +39,7 @@ func (q *request) convertDeadline(reading Clock) order.Timestamp {
 func (e *epoch) missesDeadline(timestamp order.Timestamp, isRead bool, deadline order.Timestamp) bool {
 	margin := e.getLeases().VisibilityDelay
 	if !isRead {
-		margin = max(margin, deadlineMargin)
+		margin = max(margin, deadlineMargin+e.getExtraMargin())
 	}
 	return timestamp.Add(margin) >= deadline
 }
@@ -65,7 +77,7 @@ func (r *Replica) computeTimeoutBound(reads []*request) order.Timestamp {
 func (r *Replica) holdsTimedOutProposals(b *barrier) bool {
 	for _, e := range r.epochs.retained {
 		isInUse := e.number >= r.positions.frontier.Epoch && e.number <= max(r.epochs.issuing, r.epochs.fenced)
-		if isInUse && !r.positions.isFinished(e) && e.getHorizon() < b.timeoutBound {
+		if isInUse && !r.positions.isFinished(e) && e.getHorizon() < b.timeoutBound.Add(-e.getExtraMargin()) {
 			return false
 		}
 	}
