@@ -94,6 +94,7 @@ type peer struct {
 
 	header           header // the last one received; its member is zero if there was none
 	receivedAt       time.Duration
+	clock            clockSample // see recordClock
 	connectedAt      time.Duration
 	graceStart       time.Duration     // see mayRegainMajority
 	observedVersions []observedVersion // most recent last
@@ -169,6 +170,7 @@ func (r *Replica) receiveMessage(now Clock, from knowledge.Site, message *Messag
 	}
 	r.countPeerReads(now, p, h)
 	p.header, p.receivedAt = *h, now.Monotonic
+	p.recordClock(now, h.time, isNewBoot)
 	p.addTransit(now, h.time, h.sendDelay)
 	p.delay.SetReport(&h.delayReport, r.site)
 

@@ -134,6 +134,7 @@ func (r *Replica) assignRequests() {
 	r.declareUndeclaredKeys()
 	e := r.epochs.getIssuing()
 	canAssign := r.canAssign(e)
+	r.requests.reachedTime = r.computeReachedTime(e)
 	r.assignDuePieces(e, canAssign)
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
@@ -212,11 +213,11 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
-	timestamp, deadline := max(r.now.Timestamp.Add(s.role.Offset+lead), s.horizon), q.convertDeadline(r.now)
+	timestamp, deadline := max(r.now.Timestamp.Add(s.role.Offset+lead), s.horizon), r.computeAttemptDeadline(q)
 	if s.epoch.missesDeadline(timestamp, q.IsRead, deadline) || r.exceedsSwitchLimit(s.epoch, timestamp) {
 		return false
 	}
-	if !q.IsRead && q.Deadline != 0 && deadline <= r.epochs.minDeadline {
+	if q.isClientWrite() && deadline <= r.epochs.minDeadline {
 		return false
 	}
 	var names []proposalID
@@ -242,7 +243,9 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 		stream: s, sequence: s.assigned, request: q, block: q.attempt.block, isCollection: q.isCollection,
 	}
 	q.attemptCount++
-	q.assignedAt = r.now.Monotonic
+	if q.assignedAt = r.now.Monotonic; q.isClientWrite() {
+		q.deadlineTimestamp = deadline // The origin compares the final timestamp with it.
+	}
 	s.backlog = append(s.backlog, q.attempt)
 	if s.origin != r.site {
 		r.counters.Forwards++
@@ -347,7 +350,7 @@ func (r *Replica) expireRequests() {
 		latest := r.epochs.getLatest()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest && !r.awaitsInput(q.attempt) || q.exclusionCount > 0 && q.excludedEpoch == latest.number
 		isExplainedByLoss := r.links.hasLossyLink && q.exclusionCount == 1 // A clock error excludes the retry too.
-		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.getRequestTimeout() && !r.IsPaused() {
+		if (hasAttemptInLatest && !isExplainedByLoss || r.hasFutureHorizon(latest)) && r.now.Monotonic-latest.learnedAt >= r.getRequestTimeout() && !r.IsPaused() {
 			r.reconfiguration.hasTimedOutRequest = true
 		}
 	}

@@ -18,6 +18,8 @@ const maxFreeRequests = 1 << 12
 //  1. A request finishes once, and after its answer.
 //  2. count and byteCount are the number and payload size of the unfinished requests.
 type requestTable struct {
+	reachedTime order.Timestamp // computeReachedTime of the last flush
+
 	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
 	timeouts           []*request               // in deadline order
 	unassigned         []*request               // need a proposal

@@ -38,7 +38,7 @@ type Options struct {
 	PausesSteps bool
 	// HasLongRows makes a few writes fill a replica's journal, and its store delay execution at random.
 	HasLongRows bool
-	// HasDeadlines gives random commands a Timeout, checks the order of those that time out, and lets no clock jump.
+	// HasDeadlines gives random commands a Timeout, checks the order of those that time out, and lets only a minority of the clocks jump, forward.
 	HasDeadlines bool
 	// MaxClockError is that of replica.Options.
 	MaxClockError time.Duration

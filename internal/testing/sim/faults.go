@@ -188,11 +188,12 @@ func (s *scenario) limitBandwidth() {
 }
 
 func (s *scenario) jumpClock() {
-	if s.options.HasDeadlines {
-		return
-	}
 	n, limit := s.drawNode(), drawMilliseconds(s.random, 100, 1000, 60_000)
-	n.ClockSkew = s.drawDuration(2*limit) - limit
+	skew := s.drawDuration(2*limit) - limit
+	if s.options.HasDeadlines {
+		n, skew = s.nodes[int(n.site)%(len(s.nodes)/2)], skew.Abs()
+	}
+	n.ClockSkew = skew
 	s.recordEvent("ClockJumps", n.site)
 	s.tracef("site %d has the clock skew %v", n.site, n.ClockSkew)
 	s.scheduleRepair(func() { n.ClockSkew = 0 })

@@ -28,3 +28,12 @@ func TestSeedWithDelegateClockAhead(t *testing.T) {
 		t.Error(failure.Err)
 	}
 }
+
+// No write was issued while the clock was ahead, so only the refusals show the error.
+func TestClockCorrectionWithoutProposalUnblocksSite(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), nil)
+	s.runFor(3 * time.Second)
+	s.advanceHorizon(0, time.Hour)
+	s.requireOutcome(s.submitWrite(0), replica.OutcomeNoQuorum)
+	s.requireExecuted(s.submitWrite(0))
+}

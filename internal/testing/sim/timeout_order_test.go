@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const (
@@ -90,20 +88,44 @@ func TestRule7ReadFollowsUnknownWriteThatIsInTransit(t *testing.T) {
 	}
 }
 
-func TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead(t *testing.T) {
-	s := startScript(t, buildMajorityPlan(3), preventSeals)
-	s.nodes[0].ClockSkew = 3 * shortTimeout
-	write := s.requireOutcome(s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout}), replica.OutcomeUnknown)
-	later := s.submitWrite(1)
-	s.requireExecuted(later)
-	s.nodes[0].ClockSkew = 0
+// The reader waits only for closes that are older by RetryLead than without early votes.
+func TestRule7ReadFollowsUnknownWriteUnderEarlyVotes(t *testing.T) {
+	plan := buildMajorityPlan(3)
+	plan.Scheme.EarlyVotes, plan.Scheme.RetryLead = true, slowLinkDelay
+	s := startScript(t, plan, preventSeals)
+	s.GetLink(0, 1).Delay, s.GetLink(0, 2).Delay = slowLinkDelay, slowLinkDelay
+	s.runFor(5 * time.Second)
+	s.options.HasDeadlines = true
+	write := s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout})
+	s.runUntil("the write is answered", func() bool { return write.IsAnswered })
+	s.requireExecuted(s.nodes[1].Submit(Command{Keys: write.Keys, IsRead: true, Timeout: 3 * time.Second}))
 	s.requireConvergence()
-	knownissue.ExpectFailure(t, func() error {
-		if later.position.IsBefore(write.position) {
-			return fmt.Errorf("%v has taken effect after a write that followed its timeout", write)
+}
+
+// The sites before aheadCount have that clock, and the last one sends the later write.
+func TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead(t *testing.T) {
+	for _, aheadCount := range []int{1, 2, 3} {
+		s := startScript(t, buildMajorityPlan(2*aheadCount+1), preventSeals)
+		for _, n := range s.nodes[:aheadCount] {
+			n.ClockSkew = 3 * shortTimeout
 		}
-		return nil
-	})
+		s.runFor(2 * linkDelay)
+		s.requireNoEffectAfterLaterWrite(0, knowledge.Site(2*aheadCount))
+	}
+}
+
+// All protocol clocks are ahead of the wall clocks, from which a local read takes its position.
+func TestRule7LocalReadFollowsUnknownWriteIfProtocolClocksAreAhead(t *testing.T) {
+	s := startLeasedScript(t, buildMajorityPlan(3), 0)
+	s.options.HasDeadlines, s.onFirstExecution = true, nil
+	for _, n := range s.nodes {
+		n.ClockSkew = 2 * shortTimeout
+	}
+	s.runFor(time.Second)
+	write := s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout})
+	s.runUntil("the write is answered", func() bool { return write.IsAnswered })
+	s.requireExecuted(s.nodes[2].Submit(Command{Keys: write.Keys, IsRead: true, Timeout: shortTimeout}))
+	s.requireConvergence()
 }
 
 // Site 2 does not learn the new epoch. It still has a lease, and closes that were made far in advance.
