@@ -31,11 +31,21 @@ A reader whose protocol clock is ahead by more than that waits for the differenc
 
 My first version applied the protocol clock's deadline and the wait to every request. Over a dozen unit tests failed, whose harness advances that clock by minutes. Both now apply only to a request with a router's deadline, which also keeps backups and slot moves independent of clocks.
 
+## A protocol clock that is ahead
+
+A site whose clock was ahead converted the deadline by that clock, so its write followed the later commands of other sites. The site now also converts it by a time that a majority's clocks have reached.
+Each peer's header gives a lower bound of its clock, whatever the delay. In a leased epoch the true time counts too, since local reads use that. With at most f clocks ahead, the timestamp is then before the deadline by a right clock.
+
+The [earlier argument](unknown-write-takes-effect-late.md#why-the-rest-has-no-fix) assumed that such a site's writes must commit. They now get `-NOQUORUM` once its lead exceeds their remaining time, and needed that long to execute before.
+With right clocks, the last attempt of a write starts earlier by the one-way delay from a majority.
+
+`TestRandomFaultsWithDeadlines` then found an outage. A site whose closes were far ahead started no attempt, and only an attempt's timeout caused a seal, so it refused writes until the clocks reached those closes.
+That needed no write during the clock error before this change, and is independent of it. A refusal for that reason now causes the seal (`TestClockCorrectionWithoutProposalUnblocksSite`).
+
 ## What remains
 
-A write from a site whose protocol clock is ahead can still follow a later command, as [argued before](unknown-write-takes-effect-late.md#why-the-rest-has-no-fix). So can one that a frozen node reads from its socket just after its clock has stepped.
-Acceptors could reject an old echo of their own clock, but the census has the gap of the table above. I did not build that.
-`TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead` and `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` are expected to fail.
+A frozen node can read a write from its socket just after its protocol clock has stepped, and then converts the deadline too late. `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` is expected to fail.
+By reasoning, a later command from a site whose clock is behind can also precede the write. The other sites reject it once it is older than their closes, but a seal can commit it.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).
 

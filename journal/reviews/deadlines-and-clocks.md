@@ -8,7 +8,7 @@ It found no lost data and no wrong answer that they cause. All ten scripts of th
 | Find | In 05be01f4 | State |
 | --- | --- | --- |
 | After a reboot with clocks ahead, [`TOKEN ... EX` lasts only one `token_retention`](../bugs/reboot-with-wrong-clocks-shortens-token-ex.md) | Yes | Open, with an expected-failure test |
-| A read on a quiescent partition waits for a far site | No | Documented, not repaired |
+| A read on a quiescent partition waits for a far site | No | [Fixed later](../bugs/idle-read-waits-for-far-site.md) |
 | Tokens outlive their retention after a rolling restart or a resize | Not in the one resize that I compared | A known cost of the token clock, which the manual lacked. Documented |
 
 **Reads.** Two sites were 10 ms apart, and the third was 450 ms from both. Under `leaderless`, 11 of 24 reads after 12 idle seconds took 45 to 102 ms, and none took over 21 ms on 05be01f4. `fixed-quorum` showed it too.
