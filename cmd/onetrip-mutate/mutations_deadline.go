@@ -32,4 +32,10 @@ var deadlineMutations = []mutation{
 	{"liveness: a stream that is closed far ahead causes no seal", "consensus/replica/request.go",
 		" || r.hasFutureHorizon(latest)", "",
 		"testing/sim.TestClockCorrectionWithoutProposalUnblocksSite"},
+	{"rule 7: a lease outlasts a step of the protocol clock", "frontend/router/lease.go",
+		" || c.readStepCount() != lease.stepCount", "",
+		"frontend/router.TestLeaseEndsByUnknownReplyIfItsClockStandsStill"},
+	{"rule 7: a message from before a clock step renews a lease", "frontend/router/lease.go",
+		"return c.stepCount - 1", "return c.stepCount",
+		"frontend/router.TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned"},
 }

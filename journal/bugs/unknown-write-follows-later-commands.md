@@ -40,11 +40,21 @@ The [earlier argument](unknown-write-takes-effect-late.md#why-the-rest-has-no-fi
 With right clocks, the last attempt of a write starts earlier by the one-way delay from a majority.
 
 `TestRandomFaultsWithDeadlines` then found an outage. A site whose closes were far ahead started no attempt, and only an attempt's timeout caused a seal, so it refused writes until the clocks reached those closes.
-That needed no write during the clock error before this change, and is independent of it. A refusal for that reason now causes the seal (`TestClockCorrectionWithoutProposalUnblocksSite`).
+A refusal for that reason now causes the seal (`TestClockCorrectionWithoutProposalUnblocksSite`).
+
+## A frozen node
+
+A node whose clocks had stood still took a forwarded write's lease and deadline for valid. That is harmless while its protocol clock is as far behind, since the timestamp then precedes the deadline. But a probe could step that clock first.
+A step now ends the node's leases, and only a message that echoes a later one renews them. The replica returns the writes meanwhile, so a step costs each forwarded request in flight another hop.
+
+`TestLeaseEndsByUnknownReplyIfItsClockStandsStill` had required an abandoned write before any input, which no node can know. It now requires that from the step on.
 
 ## What remains
 
-A frozen node can read a write from its socket just after its protocol clock has stepped, and then converts the deadline too late. `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` is expected to fail.
+The middle node of a fallback route can freeze, hear the next hop again, and then pass on a write with a deadline that is late by the freeze. `TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply` is expected to fail.
+Its protocol clock need not have stepped by then, because those two nodes exchange no probes. It could detect the freeze from the next hop's header and reset its links.
+I did not build that: it gives `-UNKNOWN` to all forwarded writes in flight after any short freeze.
+
 By reasoning, a later command from a site whose clock is behind can also precede the write. The other sites reject it once it is older than their closes, but a seal can commit it.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).

@@ -28,6 +28,10 @@ type core struct {
 	deferredSteps []func()
 	// readClock returns what now would be set to. It needs no lock.
 	readClock func() time.Duration
+	// readStepCount is clock.Monitor.GetStepCount. It has returned stepCount since stepTime.
+	readStepCount func() uint64
+	stepCount     uint64
+	stepTime      time.Duration
 
 	placement        *placement.Map
 	newLocalCallback func(pending *request) func(Reply)

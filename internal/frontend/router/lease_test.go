@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -115,20 +116,67 @@ func TestKeyOfLostWriteIsBlockedUntilItsReply(t *testing.T) {
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
-// A suspended machine cannot tell that its lease has ended until the sender's next message.
-func TestLeaseEndsByUnknownReplyIfItsClockStandsStill(t *testing.T) {
-	s, write := startUnproposedWrite(t)
-	suspended, suspendTime := s.nodes[1], s.now
-	suspended.isPaused = true
-	s.runUntilUnknown(write)
-	suspended.isPaused, suspended.startTime = false, suspended.startTime+s.now-suspendTime
-	canStartAtResumption := write.canStartAttempt()
-	if s.runFor(2 * simulatedStep); write.canStartAttempt() {
-		t.Error("the replica may still propose the write after the sender's next message")
+// freezeUntilUnknown stops all clocks of node until write has got -UNKNOWN.
+func (s *simulation) freezeUntilUnknown(node *simulatedNode, write *call) {
+	freezeTime := s.now
+	for node.isPaused = true; write.reply == nil; {
+		s.runFor(simulatedStep)
 	}
+	node.isPaused, node.startTime = false, node.startTime+s.now-freezeTime
+	if !bytes.Equal(write.reply, ReplyUnknown.Data) {
+		s.t.Fatalf("the write has the reply %q; expected -UNKNOWN", write.reply)
+	}
+}
+
+// Until the protocol clock steps, it has stood still too, so an attempt has a timestamp before the deadline.
+func TestLeaseEndsByUnknownReplyIfItsClockStandsStill(t *testing.T) {
+	for _, hasStep := range []bool{false, true} {
+		s, write := startUnproposedWrite(t)
+		s.freezeUntilUnknown(s.nodes[1], write)
+		if hasStep {
+			if s.nodes[1].clockStepCount++; write.canStartAttempt() {
+				t.Error("the replica may propose the write with a timestamp after its -UNKNOWN, before the sender's next message")
+			}
+		}
+		if s.runFor(2 * simulatedStep); write.canStartAttempt() {
+			t.Error("the replica may still propose the write after the sender's next message")
+		}
+	}
+}
+
+// The simulation fails at the arrival of a write that may be proposed after its -UNKNOWN.
+func TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned(t *testing.T) {
+	s := newSimulation(t)
+	frozen := s.nodes[1]
+	frozen.isSilent, frozen.isPaused = true, true
+	write := s.submitWrite(1)
+	s.freezeUntilUnknown(frozen, write)
+	frozen.clockStepCount++
+	if s.runFor(time.Second); len(write.replicas) != 1 {
+		t.Errorf("the write arrived at nodes %v; expected node 1", write.replicas)
+	}
+	later := s.submitWrite(1)
+	if s.runFor(2 * simulatedStep); later.isAbandoned() {
+		t.Error("a write after the step counts as abandoned")
+	}
+}
+
+// The write passes from node 0 through node 4, which hears node 5 again before it reads the write.
+func TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].isServing, s.nodes[5].isSilent = false, true
+	s.runFor(time.Second)
+	frozen := s.nodes[4]
+	frozen.inbound[0].isStalled = true
+	write := s.submitWrite(1)
+	s.freezeUntilUnknown(frozen, write)
+	frozen.clockStepCount++
+	s.runFor(3 * tickInterval)
+	write.reply, frozen.inbound[0].isStalled = nil, false // The simulation's own check would fail the test.
+	s.runFor(4 * simulatedStep)
 	knownissue.ExpectFailure(t, func() error {
-		if canStartAtResumption {
-			return errors.New("the replica may propose the write after its -UNKNOWN, before the sender's next message")
+		if write.canStartAttempt != nil && write.canStartAttempt() {
+			return errors.New("the replica may propose the write after its -UNKNOWN")
 		}
 		return nil
 	})

@@ -173,7 +173,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.resetLink(l)
 		return nil
 	}
-	c.renewLease(l, received.echoedLeaseExpiry)
+	c.renewLease(l, &received)
 	l.isReachable = isReachable
 	for index := range entries {
 		c.receiveEntry(l, &entries[index], received.clockOffset)

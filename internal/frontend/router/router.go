@@ -95,6 +95,7 @@ func New(options Options) *Router {
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.core.startTime = time.Now()
 	r.core.readClock = func() time.Duration { return time.Since(r.core.startTime) }
+	r.core.readStepCount = options.Monitor.GetStepCount
 	r.replies.fiber = fiber.NewUrgent()
 	r.replies.fiber.Start(r.deliverLocalReplies)
 	r.transport.Handle(transport.ChannelRouter, r.handleFrame)

@@ -67,6 +67,7 @@ type pendingReply struct {
 // simulatedNode is a core and a Local that echoes each payload after replicaLatency.
 type simulatedNode struct {
 	keyCount                      int64
+	clockStepCount                uint64
 	simulation                    *simulation
 	id                            config.NodeID
 	core                          *core // nil while the node is down
@@ -160,6 +161,7 @@ func (s *simulation) startNode(node *simulatedNode) {
 			return func(reply Reply) { node.core.receiveLocalReply(pending, reply) }
 		})
 	node.core.readClock = func() time.Duration { return s.now - node.startTime }
+	node.core.readStepCount = func() uint64 { return node.clockStepCount }
 	s.applyOnDemand(node.core)
 	node.core.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
 	node.startTime, node.isServing, node.isPaused, node.pendingReplies = s.now, true, false, nil

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -47,7 +48,12 @@ type protocolClock struct {
 	correction  time.Duration
 	slewStart   time.Duration
 	slewDivisor time.Duration
+	// stepCount needs no lock.
+	stepCount atomic.Uint64
 }
+
+// GetStepCount returns the number of steps of the protocol clock since its start. It includes each step that a result of Now had.
+func (m *Monitor) GetStepCount() uint64 { return m.estimator.clock.stepCount.Load() }
 
 // readTime returns zero until isSynchronized.
 func (c *protocolClock) readTime(monotonic time.Duration) order.Timestamp {
@@ -67,6 +73,9 @@ func (c *protocolClock) startSlew(monotonic, offset, targetOffset, divisor time.
 }
 
 func (c *protocolClock) setOffset(monotonic, offset time.Duration) {
+	if c.isSynchronized {
+		c.stepCount.Add(1)
+	}
 	c.isSynchronized = true
 	c.startSlew(monotonic, offset, offset, wallSlewDivisor)
 }
