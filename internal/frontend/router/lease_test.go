@@ -150,11 +150,15 @@ func TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned(t *testing.T) {
 	frozen := s.nodes[1]
 	frozen.isSilent, frozen.isPaused = true, true
 	write := s.submitWrite(1)
+	s.runFor(2 * simulatedStep)
+	frozen.inbound[0].extraDelay = 2 * RequestTimeout // The sender's later messages would end the lease too.
 	s.freezeUntilUnknown(frozen, write)
 	frozen.clockStepCount++
-	if s.runFor(time.Second); len(write.replicas) != 1 {
+	if s.runFor(simulatedStep); len(write.replicas) != 1 {
 		t.Errorf("the write arrived at nodes %v; expected node 1", write.replicas)
 	}
+	frozen.inbound[0].extraDelay = 0
+	s.runFor(3 * RequestTimeout)
 	later := s.submitWrite(1)
 	if s.runFor(2 * simulatedStep); later.isAbandoned() {
 		t.Error("a write after the step counts as abandoned")
