@@ -1,6 +1,7 @@
 package main
 
-// deadlineMutations breaks each rule that orders a timed-out write across a change of epoch, or under a wrong protocol clock.
+// deadlineMutations breaks each rule that orders a timed-out write across a change of epoch or under a wrong protocol clock,
+// or that keeps timestamps within the deadlines of later writes.
 var deadlineMutations = []mutation{
 	{"rule 22: a write does not wait for an origin of the earlier epoch", "consensus/replica/deadline_switch.go",
 		"if !isKnown {", "if !isKnown && false {",
@@ -38,4 +39,10 @@ var deadlineMutations = []mutation{
 	{"rule 7: a message from before a clock step renews a lease", "frontend/router/lease.go",
 		"return c.stepCount - 1", "return c.stepCount",
 		"frontend/router.TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned"},
+	{"liveness: the lead of a piece includes a pause in transit", "consensus/replica/offer.go",
+		"min(jitter, minRoundTimeout)", "jitter",
+		"testing/sim.TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite"},
+	{"liveness: the lead of a piece includes the delegate's pauses", "consensus/replica/offer.go",
+		"min(stall, maxOfferDelay)", "stall",
+		"testing/sim.TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite"},
 }

@@ -1,6 +1,7 @@
 # An `-UNKNOWN` write followed later commands of an earlier epoch
 
 Row L2, with right clocks. The [mixed load](../design/mixed-load-simulation.md#new-finds) found it: after all replicas of a partition had paused, 4 of 40 seeds had a cycle.
+A model that tested the core then showed it on real processes without a pause, by cutting off a second site just as it had learned the epoch without the first (`unknown-write-overwrites-after-partition`).
 
 ## Cause
 
@@ -39,3 +40,4 @@ More switches, pauses and stalled links did not make the core's random simulatio
 
 `TestRule22…` in `replica` and `sim` have a mutation for each condition. `TestRandomFaultsWithDeadlines` checks the order under random faults.
 `TestUnknownWritePrecedesLaterCommandsAfterPauses` must now pass, and the mixed load checks this order across keys.
+That script had failed in 6 of 8 trials. With the fix it passed 8 trials with writes and 8 with reads. Seven of them had an `-UNKNOWN`.

@@ -34,6 +34,6 @@ Several fixes were reverted in one build. At least one failure of each row was a
 - After such pauses, a write with `-UNKNOWN` also took effect after a later acknowledged write of its own key, although L2's fix was in. All sites had logged epoch 8 for 1.3 s, and one issued in it.
   Another site's later write was still issued in epoch 7. Positions order by epoch first, while rule 7 compares only timestamps with the deadline. [Rule 22](../bugs/unknown-write-follows-earlier-epoch.md) fixed this and the case above.
 - After such pauses under `leader`, commands can be refused for over 4 s. The planner then still compares with a cost of 1.2 s, so the pauses probably remain in the delay estimates.
-  `TestServiceResumesAfterPausesOfAWholePartition` is expected to fail in some seeds. The mixed scenario keeps that check, and its first seed has no such pause.
+  They did, [in the lead of pieces](../bugs/service-resumes-late-after-pauses.md).
 
-None of the last three has been reproduced on real processes.
+Only the overwritten write has been [reproduced on real processes](../bugs/unknown-write-follows-earlier-epoch.md).

@@ -223,12 +223,15 @@ func (n *negotiation) includesPartitions(partitions []slotmap.PartitionID) bool 
 	return !slices.ContainsFunc(partitions, func(partition slotmap.PartitionID) bool { return !slices.Contains(n.Partitions, partition) })
 }
 
-// estimateForwardDelay returns the time from an assignment in s until its origin issues the proposal.
+// estimateForwardDelay returns the time from an assignment in s until its origin issues the proposal. It omits pauses,
+// because every later proposal of s waits for a piece's timestamp, whereas a late piece only takes another round.
 func (r *Replica) estimateForwardDelay(s *stream) time.Duration {
 	if s.origin == r.site {
 		return 0
 	}
-	return r.getOutboundTransit(s.origin) + r.peers[s.origin].delay.GetTailDelay() + r.cadence.getActiveInterval()
+	delay := &r.peers[s.origin].delay
+	jitter, stall := delay.GetTransit().Highest-delay.GetTransit().Lowest, delay.GetStalls().Tail
+	return r.getOutboundTransit(s.origin) + max(min(jitter, minRoundTimeout), min(stall, maxOfferDelay)) + r.cadence.getActiveInterval()
 }
 
 func (r *Replica) sendOffer(n *negotiation) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/mixedload"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -35,6 +34,6 @@ func TestUnknownWritePrecedesLaterCommandsAfterPauses(t *testing.T) {
 
 func TestServiceResumesAfterPausesOfAWholePartition(t *testing.T) {
 	checkAfterPartitionPauses(t, 1, func(t *testing.T, r *mixedRun, history *mixedload.History) {
-		knownissue.ExpectIntermittentFailure(t, func() error { return history.CheckService(r.serviceStart, r.load.GetTime()) })
+		testutil.RequireNoError(t, history.CheckService(r.serviceStart, r.load.GetTime()))
 	})
 }

@@ -1,0 +1,20 @@
+# Service resumed late after pauses of a whole partition
+
+The [mixed load](../design/mixed-load-simulation.md#new-finds) found it under `leader`. In 8 of 40 seeds, commands were refused more than 2 s after the last pause.
+
+## Cause
+
+A site gives a piece a timestamp that allows for the tail delay to its delegate. After a pause, that tail was the pause: up to 2.9 s for the next second, from the messages that had waited, and up to 0.9 s for the next 32 s, from the delegate's stalls.
+The delegate issues the piece at that timestamp, so every later write of the site waited as long. Pipelines that alternate pieces and other writes paid it repeatedly.
+
+## Fix
+
+The lead counts at most 200 ms of jitter and 20 ms of stalls. All of 60 seeds then passed. I first capped both at 200 ms, and one of 32 seeds still failed: only one of its two partitions kept that lead, and their offers failed for up to 82 rounds.
+
+## Cost
+
+Under a delegate, a piece that meets a longer delay takes another round.
+
+## Tests
+
+`TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.
