@@ -77,4 +77,5 @@ func (r *Replica) checkpointStore() bool {
 func (r *Replica) NotifyDurable(position order.Position) {
 	r.checkpoints.finishStoreFlush()
 	r.positions.raiseDurable(position)
+	r.transactions.inputLog.discardThrough(position)
 }

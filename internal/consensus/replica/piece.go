@@ -212,5 +212,6 @@ func (r *Replica) finishPiece(p *proposal) {
 		}
 		c.isVoid = true
 	}
+	r.retainPartnerInputs(c)
 	t.finished.putValue(c.attempt, c, size, r.limits.ExchangeCacheBytes)
 }

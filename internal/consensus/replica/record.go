@@ -23,6 +23,7 @@ type record struct {
 	// metadata is present if it changed. The last one in the log supersedes all others.
 	metadata *metadata
 	data
+	inputs [][]byte // each is an encoded partnerInputs
 }
 
 // metadata is all durable state other than proposals and entries.
@@ -43,18 +44,23 @@ type epochMetadata struct {
 	acceptors     [topicCount]paxos.Acceptor
 }
 
+func (r *Replica) selectRecordVersion() uint8 {
+	return formats.LogRecord.SelectVersion(r.format.getClusterVersion())
+}
+
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
 	stored, newBytes := r.collectUnstoredData()
+	inputs := r.transactions.inputLog.collectUnlogged(r.limits.WindowBytes / 8)
 	r.continueRewrite(&stored, newBytes)
-	built := record{formatVersion: formats.LogRecord.SelectVersion(r.format.getClusterVersion()), version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored}
+	built := record{formatVersion: r.selectRecordVersion(), version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored, inputs: inputs}
 	for site := range r.peers {
 		built.observedVersions[site] = r.peers[site].observedVersions
 	}
 	r.flush.output.ReleaseBelow = 0
 	if r.flush.isMetadataChanged {
 		built.metadata, r.flush.isMetadataChanged = r.buildMetadata(), false
-		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.flush.syncedOffset), r.flush.rewrite.finishedOffset)
+		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.transactions.inputLog.limitOffset(r.flush.syncedOffset)), r.flush.rewrite.finishedOffset)
 	}
 	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.serializeRecord)
 	r.spareRuns = stored.clearRuns()
@@ -101,12 +107,13 @@ func (r *Replica) replayRecords(records []Record) error {
 	var last record
 	var latest *metadata
 	var runs data
+	var inputs [][]byte
 	for index := range records {
 		last = record{}
 		if err := decodeInto(records[index].Data, &last, r.format.serializeRecord); err != nil {
 			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
 		}
-		latest = cmp.Or(last.metadata, latest)
+		latest, inputs = cmp.Or(last.metadata, latest), append(inputs, last.inputs...)
 		runs.proposalRuns, runs.entryRuns = append(runs.proposalRuns, last.proposalRuns...), append(runs.entryRuns, last.entryRuns...)
 	}
 	if latest == nil {
@@ -126,7 +133,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	for site := range r.peers {
 		r.peers[site].observedVersions = slices.Clone(last.observedVersions[site])
 	}
-	return nil
+	return r.replayInputs(inputs)
 }
 
 func (r *Replica) restoreMetadata(restored *metadata) {
@@ -172,7 +179,9 @@ func (f format) serializeRecord(c *codec.Coder, coded *record) {
 		f.serializeDivergence(c, &coded.metadata.divergence)
 		codec.Slice(c, &coded.metadata.pastDecisions, f.serializeDecision)
 	}
-	f.serializeData(c, &coded.data)
+	if f.serializeData(c, &coded.data); coded.formatVersion >= inputRecordVersion {
+		codec.Slice(c, &coded.inputs, codec.Bytes)
+	}
 }
 
 func (f format) serializeMetadata(c *codec.Coder, coded *metadata) {

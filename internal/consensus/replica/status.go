@@ -114,7 +114,7 @@ func (r *Replica) GetStatus() Status {
 		Stable:             r.positions.stable,
 		Durable:            r.positions.durable,
 		TruncationPosition: r.positions.truncationPosition,
-		RetainedBytes:      r.epochs.retainedBytes,
+		RetainedBytes:      r.epochs.retainedBytes + r.transactions.inputLog.byteCount,
 		RetainedEpochCount: len(r.epochs.retained),
 		RequestCount:       r.requests.count,
 		SuspendedCount:     len(r.transactions.suspension.proposals),

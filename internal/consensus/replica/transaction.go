@@ -47,6 +47,7 @@ type transactionState struct {
 	exchange       exchangeState
 	rows           exchangeRows
 	inputRetention inputRetention
+	inputLog       inputLog
 	suspension     suspensionTable
 	windows        map[order.KeyHash]pieceWindow
 	partnerClock   clockSample

@@ -27,7 +27,7 @@ var (
 	HorizonRow = New("horizon row", 1, 1)
 
 	// In the log and the stores.
-	LogRecord          = New("replica log record", 2, 5)
+	LogRecord          = New("replica log record", 2, 5, 6)
 	LogManifest        = New("log manifest", 1, 1)
 	LogIdentity        = New("log identity", 1, 1)
 	StoreState         = New("store state", 1, 2)

@@ -13,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -41,8 +44,8 @@ func (p procedure) runSalvage(m *Machine, acceptsSplits bool) (directory, output
 	return directory, progress.String(), err
 }
 
-// restoreCounters restores directory into the emptied cluster, and returns the values of counterKeys.
-func (p procedure) restoreCounters(directory string) (counts [2]int) {
+// restoreIntoEmptiedCluster restores directory as of until, unless that is nil.
+func (p procedure) restoreIntoEmptiedCluster(directory string, until *time.Time) {
 	p.t.Helper()
 	m := p.Sites[0][0]
 	for _, stopped := range slices.DeleteFunc(p.ListMachines(), (*Machine).IsRunning) {
@@ -50,8 +53,15 @@ func (p procedure) restoreCounters(directory string) (counts [2]int) {
 	}
 	restartEmpty(p.ListMachines()...)
 	p.waitForSuccess(func(ctx context.Context) error { return m.GetAdminClient().InitializeForRestore(ctx) })
-	_, err := backup.RestoreBackup(p.t.Context(), backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: p.t.Output()}, directory)
+	_, err := backup.RestoreBackupUntil(p.t.Context(), backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: p.t.Output()}, directory, until)
 	testutil.RequireNoError(p.t, err)
+}
+
+// restoreCounters restores directory into the emptied cluster, and returns the values of counterKeys.
+func (p procedure) restoreCounters(directory string) (counts [2]int) {
+	p.t.Helper()
+	m := p.Sites[0][0]
+	p.restoreIntoEmptiedCluster(directory, nil)
 	for index, key := range counterKeys {
 		p.waitForSuccess(func(context.Context) (err error) {
 			counts[index], err = strconv.Atoi(p.runCommand(m, "INCRBY", key, 0))
@@ -59,6 +69,14 @@ func (p procedure) restoreCounters(directory string) (counts [2]int) {
 		})
 	}
 	return counts
+}
+
+func (p procedure) bootstrapWithVersion(clusterVersion formats.Cluster) {
+	testutil.SetClusterVersion(p.t, clusterVersion)
+	for _, m := range p.ListMachines() {
+		m.ClusterVersions = buildRange(clusterVersion)
+	}
+	testutil.RequireNoError(p.t, p.bootstrapCluster(p.t.Context()))
 }
 
 func (p procedure) stopLastSite() {
@@ -104,8 +122,16 @@ func (p procedure) crashAndWipeSecondPartition() {
 	time.Sleep(2 * storeFlushDuration)
 }
 
-func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) {
-	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+func TestSalvageTimePrecedesSuspendedWrites(t *testing.T) { checkSalvageTime(t, formats.MaxCluster) }
+
+// Under cluster version 1 the log has no inputs (rule X25), so a replay suspends all recent transactions.
+func TestSalvageTimePrecedesSuspendedWritesOfFirstClusterVersion(t *testing.T) {
+	checkSalvageTime(t, formats.FirstCluster)
+}
+
+func checkSalvageTime(t *testing.T, clusterVersion formats.Cluster) {
+	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.bootstrapWithVersion(clusterVersion)
 		time.Sleep(storeFlushDuration)
 		p.stopLastSite()
 		startTime := time.Now()
@@ -132,9 +158,30 @@ func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
 		p.crashAndWipeSecondPartition()
 		directory, _, err := p.runSalvage(p.Sites[0][0], true)
 		testutil.RequireNoError(t, err)
-		knownissue.ExpectFailure(t, func() error {
-			if count := p.restoreCounters(directory)[0]; count != expectedCount {
-				return fmt.Errorf("the salvage has %d increments of %s; expected all %d acknowledged ones", count, counterKeys[0], expectedCount)
+		if count := p.restoreCounters(directory)[0]; count != expectedCount {
+			t.Errorf("the salvage has %d increments of %s; expected all %d acknowledged ones", count, counterKeys[0], expectedCount)
+		}
+	})
+}
+
+// Both replicas crash before they have logged the partner's input.
+func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		time.Sleep(storeFlushDuration)
+		p.stopLastSite()
+		m := p.Sites[0][0]
+		client := redis.NewClient(&redis.Options{Addr: m.ClientAddress, Dialer: p.clients.DialContext, Protocol: 2, MaxRetries: -1})
+		_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
+			pipeline.MSet(t.Context(), counterKeys[0], 1, counterKeys[1], 1)
+			return pipeline.Incr(t.Context(), counterKeys[0]).Err()
+		})
+		testutil.RequireNoError(t, errors.Join(err, client.Close()))
+		p.crashAndWipeSecondPartition()
+		directory, _, err := p.runSalvage(m, true)
+		testutil.RequireNoError(t, err)
+		knownissue.ExpectIntermittentFailure(t, func() error {
+			if count := p.restoreCounters(directory)[0]; count != 2 {
+				return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 2", count, counterKeys[0])
 			}
 			return nil
 		})
@@ -142,12 +189,19 @@ func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
 }
 
 // The replicas of the only site replay their logs without a majority, and suspend the pieces in them before they can exchange inputs.
+// From cluster version 2 on, their logs have the inputs of the pieces that they had executed.
 func TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint(t *testing.T) {
-	for name, maxClockError := range map[string]time.Duration{"without local reads": 0, "with local reads": time.Millisecond} {
+	for name, test := range map[string]struct {
+		maxClockError  time.Duration
+		clusterVersion formats.Cluster
+	}{
+		"without local reads": {0, formats.MaxCluster}, "with local reads": {time.Millisecond, formats.MaxCluster},
+		"first cluster version without local reads": {0, formats.FirstCluster}, "first cluster version with local reads": {time.Millisecond, formats.FirstCluster},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-				p.scenario.MaxClockError = maxClockError
-				if testutil.RequireNoError(t, p.bootstrapCluster(t.Context())); maxClockError > 0 {
+				p.scenario.MaxClockError = test.maxClockError
+				if p.bootstrapWithVersion(test.clusterVersion); test.maxClockError > 0 {
 					p.waitForLocalReads()
 				}
 				time.Sleep(storeFlushDuration)
