@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -82,6 +84,25 @@ func (s *salvage) countMovedSlots(survivor admin.Survivor) (movedCount int) {
 	return movedCount
 }
 
+// countSlotsMovedSinceBackup counts the slots that the survivors know under another owner or version than the backup of --fill-from.
+// A filled slot may then have shared a partition with a surviving one, and a transaction within one partition leaves no input row.
+func (s *salvage) countSlotsMovedSinceBackup() (movedCount int) {
+	if s.earlier == nil {
+		return 0
+	}
+	known := s.slots
+	for _, survivor := range s.Survivors {
+		known = known.Merge(survivor.SlotTable)
+	}
+	backupSlots := cmp.Or(s.earlier.Cut, &cut.Cut{}).Slots
+	for slot := range known.IterateSlots() {
+		if inBackup := backupSlots.FindRun(slot.First); slot.Version > 1 && (slot.Version != inBackup.Version || slot.Owner != inBackup.Owner) {
+			movedCount++
+		}
+	}
+	return movedCount
+}
+
 func describeSurvivor(survivor admin.Survivor) string {
 	switch {
 	case survivor.Node == "":
@@ -125,6 +146,9 @@ func (s *salvage) listSplits() (lines []string) {
 		if len(survivor.Slots) > 0 && survivor.Extent.Complete.IsBefore(required[survivor.Partition]) {
 			lines = append(lines, fmt.Sprintf("the backup of --fill-from is later than partition %d, and may have transactions that it lacks", survivor.Partition))
 		}
+	}
+	if count := s.countSlotsMovedSinceBackup(); count > 0 {
+		lines = append(lines, fmt.Sprintf("%d hash slots have moved since the backup of --fill-from, so transactions on unlisted keys may be split", count))
 	}
 	return lines
 }

@@ -57,9 +57,34 @@ func TestSalvageReportsSourcesThatAreLaterThanASurvivor(t *testing.T) {
 	outdated := admin.Survivor{ReplicaName: admin.ReplicaName{Node: "tokyo-0"}, Slots: firstSlots, SlotTable: firstSlots}
 	destination := admin.Survivor{ReplicaName: admin.ReplicaName{Partition: 1, Node: "tokyo-1"}, Slots: slotmap.Table{{Last: 2, Owner: 1, Version: 2}}}
 	s := newSalvage(SalvageOptions{}, admin.PinnedSurvivors{Survivors: []admin.Survivor{outdated, destination}})
-	s.earlier = &storedBackup{Manifest: &Manifest{Cut: &cut.Cut{Required: cut.Positions{0: {Epoch: 1}}}}}
+	s.earlier = &storedBackup{Manifest: &Manifest{Cut: &cut.Cut{Slots: destination.Slots, Required: cut.Positions{0: {Epoch: 1}}}}}
 	requireEqualLines(t, s.listSplits(), []string{
 		"3 hash slots have left partition 0 after the state of tokyo-0, and may have transactions that it lacks",
 		"the backup of --fill-from is later than partition 0, and may have transactions that it lacks",
 	})
+}
+
+func TestSalvageReportsSlotsThatHaveMovedSinceTheFillingBackup(t *testing.T) {
+	const line = "hash slots have moved since the backup of --fill-from, so transactions on unlisted keys may be split"
+	kept := slotmap.Run{Last: 4, Version: 1}
+	whole, divided := slotmap.Table{{Last: 9, Version: 1}}, slotmap.Table{kept, {First: 5, Last: 9, Owner: 1, Version: 1}}
+	grown, shrinking := slotmap.Table{kept, {First: 5, Last: 9, Owner: 1, Version: 2}}, slotmap.Table{kept, {First: 5, Last: 6, Version: 2}}
+	for name, test := range map[string]struct {
+		backupCut        *cut.Cut
+		slots, slotTable slotmap.Table
+		expected         []string
+	}{
+		"no move":            {&cut.Cut{Slots: divided}, slotmap.Table{kept}, divided, nil},
+		"no move and no cut": {nil, slotmap.Table{kept}, divided, nil},
+		"growth before":      {&cut.Cut{Slots: grown}, slotmap.Table{kept}, grown, nil},
+		"growth since":       {&cut.Cut{Slots: whole}, slotmap.Table{kept}, grown, []string{"5 " + line}},
+		"growth and no cut":  {nil, slotmap.Table{kept}, grown, []string{"5 " + line}},
+		"unfinished shrink":  {&cut.Cut{Slots: divided}, shrinking, shrinking, []string{"2 " + line}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSalvage(SalvageOptions{}, admin.PinnedSurvivors{Survivors: []admin.Survivor{{Slots: test.slots, SlotTable: test.slotTable}}})
+			s.earlier = &storedBackup{Manifest: &Manifest{Cut: test.backupCut}}
+			requireEqualLines(t, s.listSplits(), test.expected)
+		})
+	}
 }

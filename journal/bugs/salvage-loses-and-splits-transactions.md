@@ -29,14 +29,31 @@ Row L4. **Found by** models that tested the backups and the documented limits. I
 
 ## Cost and limits
 
-Ordinary reads and writes are not affected. A salvage with suspended proposals or splits takes 1.5 s longer, or up to a minute while they keep changing.
+Apart from rule X25 below, ordinary reads and writes are not affected. A salvage with suspended proposals or splits takes 1.5 s longer, or up to a minute while they keep changing.
 The check is conservative: it also lists a transaction that only read the other side, and any transaction with a partition that `--fill-from` supplies. It names only the keys of the side that has the transaction, and only while its input is stored.
 All chosen survivors must run this release.
 
-The writes behind a piece whose partner's input is lost stay lost, also in an intact partition: a replica stores only its own input. The printed time now precedes them.
-`nodesim.TestSalvageHasLastAcknowledgedWriteOfIntactPartition` is expected to fail: the salvage has none of 20 transactions, nor the plain `INCR` that follows them.
-
 The first two scripts also split a transaction, and require the status 0. They pass with `--split-transactions`.
 
-**Tests.** `nodesim.TestSalvageRefusesSplitTransactionsAndNamesTheirKeys`, `TestSalvageTimePrecedesSuspendedWrites` and `TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint`;
+## The last writes of an intact partition
+
+A replica stored only its own input. If all replicas of a partition crashed before their next store flush, and a partner lost its disks, the replay suspended up to 8 s of acknowledged pieces, and every write behind them.
+
+**Fix,** rule X25. From cluster version 2 on, the next log record has the other inputs of each finished piece, or the fact that it is void. A replay passes them to its pieces.
+The first version logged only the pieces that took effect. `TestBackupsUnderMixedLoadKeepTheirPromises` then showed writes behind a void one.
+
+**Cost.** Each piece's other inputs are written to the log once, and stay in memory until the store flush. They count towards the 40 MiB that cause one. Other writes pay nothing, and a record has one more byte.
+
+**What remains.** No reply waits for that record, so a crash of every replica within about 25 ms and a sync of the reply still loses the piece and the writes behind it. The printed time precedes them.
+By reasoning, two ways to close that were rejected. Executing a piece only after the sync costs a sync for each cart on a hot key, which would lower its capacity to a few hundred a second.
+Withholding replies until the sync would delay every write of a partition with carts, for a case in which the partner has lost far more.
+`TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` is expected to fail.
+
+## Slots that moved after the backup of --fill-from
+
+**Found by** a model that tested the operator's tools. After a cluster had grown from one partition to two, the second was lost. The salvage exited 0 with half of each transfer from before the growth.
+A transaction within one partition leaves no input row, so nothing recorded it. A salvage now reports a possible split if any slot has moved since that backup, or at all if the backup has no cut.
+That is conservative: a move between two survivors counts too. The test is `backup.TestSalvageReportsSlotsThatHaveMovedSinceTheFillingBackup`.
+
+**Tests.** `nodesim.TestSalvageHasLastAcknowledgedWriteOfIntactPartition`, `replica.TestRuleX25LogHasPartnerInputsUntilTheirResultsAreDurable`, `nodesim.TestSalvageRefusesSplitTransactionsAndNamesTheirKeys`, `TestSalvageTimePrecedesSuspendedWrites` and `TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint`;
 `dataserver.TestSurvivorIsRankedBeforeItsFirstSuspendedProposal`; `replica.TestRuleX23FindsExactlyTheTransactionsThatAPartnerLacks`; `backup.TestSalvageFillsInTheLastStateOfAFollowingBackup`, `TestSalvageReadsNoWriteThatFollowsItsPlan` and `TestSalvageReportsSourcesThatAreLaterThanASurvivor`.
