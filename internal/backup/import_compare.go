@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -101,9 +102,11 @@ func (p *partComparison) isExpected(key rowformat.Key) bool {
 	if hasExpired {
 		sum, isInteger, expectedDeadline = 0, true, 0
 	}
-	refundCount, magnitude := 0, math.Abs(float64(sum))
+	refundCount, magnitude, refunded := 0, math.Abs(float64(sum)), key
 	for _, refund := range p.applied[hash] {
-		if isInteger && (!hasExpired || !refund.isBound && refund.deadlineMilliseconds > key.DeadlineMilliseconds) {
+		if !isInteger && key.Type == rowformat.TypeString {
+			refunded.Value = command.AddRefundToDecimal(refunded.Value, refund.amount)
+		} else if isInteger && (!hasExpired || !refund.isBound && refund.deadlineMilliseconds > key.DeadlineMilliseconds) {
 			refundCount, sum, magnitude = refundCount+1, sum+refund.amount, magnitude+math.Abs(float64(refund.amount))
 		}
 	}
@@ -112,8 +115,8 @@ func (p *partComparison) isExpected(key rowformat.Key) bool {
 		return !isStored
 	case !isStored || !p.isDue(key) && !p.hasExpectedRefundCount(key, int(stored.refundCount)):
 		return false
-	case refundCount == 0:
-		return stored.contentHash == key.HashContent()
+	case refundCount == 0: // Cluster version 1 drops a refund to a fraction.
+		return stored.contentHash == refunded.HashContent() || stored.contentHash == key.HashContent()
 	}
 	mayOverflow := magnitude >= math.MaxInt64/2 // Unbound refunds then saturate, and bound ones exceed 64 bits.
 	return stored.deadlineMilliseconds == expectedDeadline && (stored.isInteger && stored.integer == sum || mayOverflow)

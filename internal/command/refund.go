@@ -164,7 +164,7 @@ func (x *executor) addExactly(counter *entry, amount int64) {
 	}
 	value, fractionLength := counter.parseDecimalValue(maxCounterBytes + maxSumBytes)
 	if value != nil && (x.GetClusterVersion() >= 2 || fractionLength == 0 && counter.GetLength() <= maxSumBytes) {
-		counter.updateValue(slices.Clip([]byte(value.Add(value, new(big.Rat).SetInt64(amount)).FloatString(fractionLength))))
+		counter.updateValue(slices.Clip(formatSum(value, fractionLength, amount)))
 		counter.ReportEvent(feed.ClassString, "incrby")
 	}
 }
