@@ -10,11 +10,13 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/vurelia/onetrip/internal/admin/audit"
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
 
@@ -119,8 +121,8 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 	}
 	return []Route{
 		newRoute("GET /healthz", AccessPublic, func(context.Context) (any, error) { return nil, nil }),
-		newRoute("GET /readyz", AccessPublic, func(context.Context) (any, error) {
-			if err := node.CheckReadiness(); err != nil {
+		NewQueryRoute("GET /readyz", AccessPublic, func(_ context.Context, query url.Values) (any, error) {
+			if err := node.CheckReadiness(); err != nil && (query.Get("exclude") != "restore" || !errors.Is(err, health.ErrRestoring)) {
 				return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
 			return nil, nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -27,6 +28,8 @@ type storedBackup struct {
 	recovery *recovery
 	// checkFiles marks the slots that have a row, those in which a key has a refund, and the first slot of each file with pages.
 	hasRows, hasRefunds, hasPages [slotmap.SlotCount]bool
+	// clusterVersions has, at the first slot of each file, the lowest cluster version that accepts its rows.
+	clusterVersions [slotmap.SlotCount]formats.Cluster
 }
 
 // scanFile visits the rows of one of the backup's files.
@@ -114,6 +117,9 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 func (b *storedBackup) countRow(firstSlot uint16, found *part, row rowformat.Row) {
 	b.hasRows[row.GetSlot()] = true // No two files share a slot.
 	b.hasPages[firstSlot] = b.hasPages[firstSlot] || row.StorageKey[0] == rowformat.RowPage
+	for needed := &b.clusterVersions[firstSlot]; *needed < formats.MaxCluster && (*needed < formats.FirstCluster || row.CheckClusterVersion(*needed) != nil); {
+		*needed++
+	}
 	if found.countRow(row); row.HasRefunds() {
 		b.hasRefunds[row.GetSlot()] = true
 	}

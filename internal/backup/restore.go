@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -138,7 +139,7 @@ func (r *restoreRun) runJob(ctx context.Context) (err error) {
 	if !r.job.Progress.IsLoaded {
 		// Clients are refused first, because the check of a large backup takes time.
 		if err = r.raisePhase(ctx); err == nil {
-			if err = r.checkFiles(ctx, r.cluster.Progress); err == nil {
+			if err = r.checkRows(ctx); err == nil {
 				err = r.writeRows(ctx)
 			} else if !r.isResumed && !r.initialPhase.IsRestoring() && r.job.advanceFence(ctx, r.cluster) == nil && r.raisePhase(ctx) == nil {
 				return err
@@ -152,6 +153,22 @@ func (r *restoreRun) runJob(ctx context.Context) (err error) {
 		return fmt.Errorf("the restore is unfinished; run the same command again to resume it: %w", err)
 	}
 	return nil
+}
+
+// checkRows is checkFiles that also refuses rows of a later cluster version than the cluster's.
+func (r *restoreRun) checkRows(ctx context.Context) error {
+	if err := r.checkFiles(ctx, r.cluster.Progress); err != nil {
+		return err
+	}
+	needed := slices.Max(r.clusterVersions[:])
+	if needed <= formats.FirstCluster {
+		return nil
+	}
+	versions, err := queryCluster(ctx, r.cluster, admin.Client.GetVersions)
+	if err == nil && versions.ClusterVersion < needed {
+		return fmt.Errorf("the backup needs cluster version %d, and the cluster has %d; upgrade every node, run 'onetrip upgrade finalize', and repeat the restore", needed, versions.ClusterVersion)
+	}
+	return err
 }
 
 // writeRows pauses the sweep of each slot with refunds, whose expired keys are then removed with all counters present.

@@ -5,6 +5,7 @@ package nodesim
 import (
 	"context"
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -60,6 +61,7 @@ func TestNodeIsNotReadyDuringARestore(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		time.Sleep(settlingDuration)
 		p.requireError(client.CheckReadiness(t.Context()), "until the restore has finished")
+		testutil.RequireNoError(t, client.Call(t.Context(), http.MethodGet, "/readyz?exclude=restore", nil, nil))
 		_, err = client.RaiseRestorePhase(t.Context(), 2)
 		testutil.RequireNoError(t, err)
 		p.waitForSuccess(client.CheckReadiness)
