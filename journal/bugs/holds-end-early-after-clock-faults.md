@@ -27,6 +27,13 @@ In run A, the token is committed by 2, and the hold has expired by 4. In run B t
 | 2 and 4 | A seal that dates the hold anew makes it an hour late in run A, and changes a deadline that the client has read. Sites b and c may have executed it, so their rows would differ. Every ordinary failover would prolong its holds in flight |
 | 3 | A census that waits for f checks stops the whole partition whenever f sites fail with a hold in flight |
 
+Two narrower options were examined later, by reasoning only. Neither was built.
+
+| Option | Gap |
+| --- | --- |
+| A census waits only if it sees a rejection beside too few checks | In an ordinary failover, the members that get the hold by relay reject it too, so the partition stops as in the last row |
+| A census waits only if no checker's clock has been confirmed since its check | Confirmation takes f+1 clocks, so one wrong clock in a bare majority stops the partition. Each promise also needs a new field |
+
 `TestSealCommitsNoOutdatedTimeBoundsWithASecondWrongClock` is expected to fail.
 
 ## Most wall clocks step ahead

@@ -55,7 +55,8 @@ The middle node of a fallback route can freeze, hear the next hop again, and the
 Its protocol clock need not have stepped by then, because those two nodes exchange no probes. It could detect the freeze from the next hop's header and reset its links.
 I did not build that: it gives `-UNKNOWN` to all forwarded writes in flight after any short freeze.
 
-By reasoning, a later command from a site whose clock is behind can also precede the write. The other sites reject it once it is older than their closes, but a seal can commit it.
+A later command from a site whose protocol clock is behind can also precede the write (`TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind`). That clock steps at the next probe from one that is 250 ms ahead, so this takes a freeze or delayed probes.
+A frozen site cannot know the time without a round trip before each command. The other sites reject a timestamp below their closes, but a seal can commit it.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).
 

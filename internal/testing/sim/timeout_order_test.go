@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const (
@@ -112,6 +114,24 @@ func TestRule7UnknownWritePrecedesLaterWriteIfItsClockIsAhead(t *testing.T) {
 		s.runFor(2 * linkDelay)
 		s.requireNoEffectAfterLaterWrite(0, knowledge.Site(2*aheadCount))
 	}
+}
+
+// A real protocol clock stays this far behind only until the next probe, as after a freeze.
+func TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), preventSeals)
+	s.GetLink(0, 1).Delay, s.GetLink(0, 2).Delay = slowLinkDelay, slowLinkDelay
+	s.nodes[1].ClockSkew = -3 * shortTimeout / 2
+	s.runFor(5 * time.Second)
+	write := s.requireOutcome(s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout}), replica.OutcomeUnknown)
+	later := s.submitWrite(1)
+	s.requireExecuted(later)
+	s.requireConvergence()
+	knownissue.ExpectFailure(t, func() error {
+		if later.position.IsBefore(write.position) {
+			return fmt.Errorf("%v has taken effect after a write that followed its timeout", write)
+		}
+		return nil
+	})
 }
 
 // All protocol clocks are ahead of the wall clocks, from which a local read takes its position.
