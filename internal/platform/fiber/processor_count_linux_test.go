@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -33,7 +32,7 @@ func printProcessorCounts(t *testing.T) {
 		id, _ := strconv.Atoi(thread.Name())
 		testutil.RequireNoError(t, unix.SchedSetaffinity(id, &allowed))
 	}
-	for range 15 { // The runtime reads its limits once a second, unless it is idle.
+	for attempt := 0; attempt < 100 && runtime.GOMAXPROCS(0) != 2; attempt++ { // The scheduler reads the limits once a second.
 		time.Sleep(100 * time.Millisecond)
 	}
 	fmt.Println(initialCount, runtime.GOMAXPROCS(0))
@@ -54,10 +53,7 @@ func TestProcessorCountFollowsResize(t *testing.T) {
 	if initialCount <= 2 {
 		t.Skip("the process had only one CPU before the restriction")
 	}
-	knownissue.ExpectFailure(t, func() error {
-		if finalCount >= initialCount {
-			return fmt.Errorf("GOMAXPROCS is %d after a restriction to one CPU, expected less than %d", finalCount, initialCount)
-		}
-		return nil
-	})
+	if finalCount >= initialCount {
+		t.Errorf("GOMAXPROCS is %d after a restriction to one CPU, expected less than %d", finalCount, initialCount)
+	}
 }

@@ -2,7 +2,7 @@ package fiber
 
 import (
 	"container/heap"
-	"runtime"
+	"os"
 	"sync"
 	"time"
 )
@@ -55,11 +55,14 @@ type scheduler struct {
 
 var getScheduler = sync.OnceValue(func() *scheduler {
 	s := &scheduler{
-		poller: newPoller(), watchdog: newWatchdog(), startTime: time.Now(), workerCount: 1, maxBusyWorkerCount: runtime.GOMAXPROCS(0),
+		poller: newPoller(), watchdog: newWatchdog(), startTime: time.Now(), workerCount: 1,
 		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{}, idlePollInterval: PollInterval,
 	}
+	s.adoptProcessorCount()
 	s.hasWork.L, s.targetWorkerCount = &s.mutex, s.maxBusyWorkerCount
-	runtime.GOMAXPROCS(s.maxBusyWorkerCount + 1) // The polling worker keeps a processor while it sleeps.
+	if os.Getenv("GOMAXPROCS") == "" {
+		go s.followProcessorLimits(readProcessorLimits())
+	}
 	go s.runWorker()
 	go s.runWatchdog()
 	return s
