@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -99,9 +100,18 @@ func (p *Partition) GetGauges() Gauges {
 // GetKeyCount implements router.Local.
 func (p *Partition) GetKeyCount() int64 { return p.GetGauges().KeyCount }
 
-// recordStart runs on the loop for each admitted operation.
-func (p *Partition) recordStart(operation *command.Operation) {
-	p.sampleKeys(operation, p.countStart(operation))
+// keySample has the keys of a sampled operation, which count only once it has executed. The zero value has none.
+type keySample struct {
+	payload []byte
+	weight  int
+}
+
+// recordStart runs on the loop for each admitted operation. The caller passes the result to sampleKeys.
+func (p *Partition) recordStart(operation *command.Operation) keySample {
+	if weight := p.countStart(operation); weight != 0 {
+		return keySample{bytes.Clone(operation.Payload), weight}
+	}
+	return keySample{}
 }
 
 // countStart is the part of recordStart that needs the loop.
@@ -112,10 +122,10 @@ func (p *Partition) countStart(operation *command.Operation) (sampleWeight int) 
 	return p.observer.recorder.DrawSampleWeight()
 }
 
-func (p *Partition) sampleKeys(operation *command.Operation, weight int) {
-	if weight != 0 {
-		command.VisitKeys(operation.Payload, func(key []byte) {
-			p.options.Metrics.Totals.HotKeys.AddSample(key, operation.Kind == command.KindWrite, weight)
+func (p *Partition) sampleKeys(sample keySample) {
+	if sample.weight != 0 {
+		command.VisitKeyAccesses(sample.payload, func(key []byte, isWritten bool) {
+			p.options.Metrics.Totals.HotKeys.AddSample(key, isWritten, sample.weight)
 		})
 	}
 }

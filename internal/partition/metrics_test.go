@@ -3,6 +3,8 @@ package partition
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +37,7 @@ func TestHooksCountClassesAndKeys(t *testing.T) {
 	for range 3 {
 		for _, words := range [][]string{{"SET", "written", "value"}, {"STALEGET", "read"}} {
 			operation := compileOperation(t, words...)
-			p.recordStart(&operation)
+			p.sampleKeys(p.recordStart(&operation))
 		}
 	}
 	p.recordExecution(false, true, 1, time.Millisecond)
@@ -58,6 +60,21 @@ func TestHooksCountClassesAndKeys(t *testing.T) {
 	}
 }
 
+func TestOnlyTheKeysOfWritingInstructionsCountAsWritten(t *testing.T) {
+	for expected, words := range map[string][]string{
+		"a=true b=true ":   {"MSET", "a", "1", "b", "2"},
+		"a=false b=false ": {"MGET", "a", "b"},
+		"a=true ":          {"EVAL", "return 1", "1", "a"},
+		"a=false ":         {"EVAL_RO", "return 1", "1", "a"},
+	} {
+		var accesses []string
+		command.VisitKeyAccesses(compileOperation(t, words...).Payload, func(key []byte, isWritten bool) { accesses = append(accesses, fmt.Sprintf("%s=%t ", key, isWritten)) })
+		if actual := strings.Join(slices.Compact(slices.Sorted(slices.Values(accesses))), ""); actual != expected {
+			t.Errorf("%v has the accesses %q; expected %q", words, actual, expected)
+		}
+	}
+}
+
 // BenchmarkHooks measures both hooks of an operation, with its share of key sampling and of Publish,
 // at the rates of one partition in a cluster of 35 nodes and of a saturated one.
 func BenchmarkHooks(b *testing.B) {
@@ -77,7 +94,7 @@ func BenchmarkHooks(b *testing.B) {
 			b.ReportAllocs()
 			for index := uint(0); b.Loop(); index++ {
 				operation := &operations[index%variantCount]
-				p.recordStart(operation)
+				p.sampleKeys(p.recordStart(operation))
 				p.recordExecution(operation.Kind == command.KindWrite, false, 1, latencies[index%variantCount])
 				if remainingCount--; remainingCount < 0 {
 					remainingCount = operationsPerSecond / int(time.Second/maintenanceInterval)

@@ -147,7 +147,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	}
 	started.localCost, started.costClass = submitted.getLocalCost(), operation.CostClass
 	p.admission.localCost += started.localCost
-	p.recordStart(operation)
+	started.sample = p.recordStart(operation)
 	request := replica.Request{
 		Session:  replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
 		IsRead:   !isWrite,
@@ -185,6 +185,7 @@ type startedOperation struct {
 	charge      dryRunCharge
 	isWrite     bool
 	costClass   command.CostClass
+	sample      keySample
 	// finish is bound once, and reused with the startedOperation.
 	finish func(replica.Result)
 }
@@ -212,6 +213,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 		started.done(p.getRefusal(result.Outcome))
 	} else {
 		p.admission.finishRequest(started.cost)
+		p.sampleKeys(started.sample)
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
 		reply := router.NewExecutedReply(result.Reply)
 		if started.costClass != 0 {
@@ -221,7 +223,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 		}
 		p.deliverReply(started.done, reply)
 	}
-	started.done, started.charge, p.freeOperations = nil, dryRunCharge{}, append(p.freeOperations, started)
+	started.done, started.charge, started.sample, p.freeOperations = nil, dryRunCharge{}, keySample{}, append(p.freeOperations, started)
 }
 
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.

@@ -71,7 +71,7 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 		if reply == nil {
 			return false
 		}
-		p.sampleKeys(operation, sampleWeight)
+		p.sampleKeys(keySample{operation.Payload, sampleWeight})
 		submitted.done(router.NewExecutedReply(reply))
 	}
 	return true
@@ -104,7 +104,7 @@ func (p *Partition) startBackgroundRead(operation command.Operation, through ord
 	runningCount := &p.backgroundReads.runningCount
 	runningCount.Add(1)
 	isStarted = p.options.Machine.ReadInBackground(through, p.interval, operation.Payload, operation.Claims, func(reply []byte) {
-		p.sampleKeys(&operation, sampleWeight)
+		p.sampleKeys(keySample{operation.Payload, sampleWeight})
 		if runningCount.Add(-1) == maxBackgroundReads-1 {
 			p.inbox.wakeLoop()
 		}

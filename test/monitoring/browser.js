@@ -157,9 +157,14 @@ const checks = {
     await waitForText("#margin", "Survives 1 more site failure");
     await waitForCount("#delays td.bad", 2);
   },
+  async "unreachable-site"() {
+    await waitForSiteState("site1", "no answer here");
+    await waitForText('#sites tr:has-text("site1") .nodes', "? of 1");
+  },
   async isolated() {
     await waitForVerdict("bad", "Writes are refused here: this node is isolated");
     assert.deepEqual(await page.locator("#sites .pill").allTextContents(), ["refuses writes", "unknown", "unknown", "unknown", "unknown"]);
+    assert.deepEqual(await page.locator("#sites td.nodes").allTextContents(), ["1 of 1", "? of 1", "? of 1", "? of 1", "? of 1"]);
   },
   async "site-down"() {
     await waitForVerdict("warning", "Writes commit, but site4 is down");

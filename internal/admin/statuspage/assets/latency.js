@@ -59,10 +59,11 @@ function renderSites(sites, operationClass) {
       createHtml("td", { class: "chart" }, createLatencyBar(site, latency, scaleMs)),
       ...figures.map((figure, index) => createHtml("td", { "data-title": titles[index] }, figure)),
     ];
+    const isCountKnown = site.state !== "unreachable" && site.state !== "unknown"; // Those nodes may run behind a cut link.
     return createHtml("tr", {},
       createHtml("td", { class: "name" }, site.name),
       createHtml("td", { class: "state" }, createHtml("span", { class: `pill ${severityColours[site.severity]}` }, siteStateLabels[site.state])),
-      createHtml("td", { class: "nodes" }, `${site.node_count - site.unreachable_nodes.length} of ${site.node_count}`),
+      createHtml("td", { class: "nodes" }, `${isCountKnown ? site.node_count - site.unreachable_nodes.length : "?"} of ${site.node_count}`),
       ...measurements);
   });
   renderChildren("sites", createHeaderRow("site", "state", "nodes up", "latency", ...titles), ...rows);

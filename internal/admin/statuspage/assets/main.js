@@ -10,6 +10,8 @@ import { describeSpread, renderTimeline } from "./timeline.js";
 
 const pollIntervalMs = 2000;
 const requestTimeoutMs = 8000;
+/** The verdict is withdrawn while a poll takes longer than this. */
+const latePollMs = 3500;
 /** A trace is fetched again after this time, since it follows the measured delays. */
 const traceLifetimeMs = 10_000;
 
@@ -142,6 +144,7 @@ function renderVerdict({ colour, text }, health) {
 }
 
 async function pollOverview() {
+  const lateTimer = setTimeout(() => renderVerdict({ colour: "unknown", text: "Waiting for an update from this node" }), latePollMs);
   try {
     if (document.hidden) return;
     latestOverview = /** @type {Overview} */ (await fetchDocument("overview"));
@@ -152,6 +155,7 @@ async function pollOverview() {
   } catch (error) {
     renderVerdict({ colour: "bad", text: `No update from this node: ${describeError(error)}` });
   } finally {
+    clearTimeout(lateTimer);
     setTimeout(pollOverview, pollIntervalMs);
   }
 }
