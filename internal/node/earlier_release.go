@@ -14,5 +14,10 @@ func (n *node) leaveEarlierRelease(ctx context.Context, gate *admin.StartupGate)
 		return nil
 	}
 	defer gate.RefuseRequests(upgrade.ErrNotJoined, n.newAdminHandler(), "/healthz", "/faults/reload", "/data/target", "/data/survivors")()
-	return n.runUntilFailure(func() error { return n.upgrader.JoinMajority(ctx) })
+	return n.runUntilFailure(func() error {
+		if err := n.storage.CheckMigrationSpace(); err != nil {
+			return err
+		}
+		return n.upgrader.JoinMajority(ctx)
+	})
 }

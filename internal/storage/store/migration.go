@@ -32,7 +32,7 @@ func (g *generation) migrateFromPebble(flushedBatchCount uint64) (state director
 	}}
 	writer := files.NewWriter(false)
 	defer writer.Close()
-	if err := errors.Join(copyPebbleRows(database, writer), database.Close()); err != nil {
+	if err := errors.Join(visitPebbleRows(database, writer.AddRow), database.Close()); err != nil {
 		return state, g.store.recordDamage(err)
 	}
 	layer, err := writer.GetLayer()
@@ -42,7 +42,7 @@ func (g *generation) migrateFromPebble(flushedBatchCount uint64) (state director
 	return newDirectoryState(g.number, header, []*sortedrun.Layer{layer}), nil
 }
 
-func copyPebbleRows(database *pebble.DB, writer *sortedrun.FileWriter) error {
+func visitPebbleRows(database *pebble.DB, visit func(*sortedrun.Row) error) error {
 	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{pebbleRowPrefix}, UpperBound: []byte{pebbleHeaderKey}})
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func copyPebbleRows(database *pebble.DB, writer *sortedrun.FileWriter) error {
 	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 		row := sortedrun.Row{Key: iterator.Key()[1:]}
 		if row.Value, err = iterator.ValueAndErr(); err == nil {
-			err = writer.AddRow(&row)
+			err = visit(&row)
 		}
 	}
 	return errors.Join(classifyPebbleError(err), classifyPebbleError(iterator.Close()))
