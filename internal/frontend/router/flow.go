@@ -38,6 +38,8 @@ type flow struct {
 	awaitedLink *link
 	// linkWaitStart is when awaitedLink was set.
 	linkWaitStart time.Duration
+	// A request that is submitted before overloadEnd may wait behind one that a replica has returned with ReplyOverloaded.
+	overloadEnd time.Duration
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
@@ -302,7 +304,8 @@ func (c *core) expireRequests(f *flow) {
 				if isTooLate {
 					c.answerRequest(r, r.getReturnRefusal())
 				}
-			case isTooLate && selected.isServing(f.key.partition): // The old route has not drained.
+			case isTooLate && selected.isServing(f.key.partition), // The old route has not drained.
+				isTooLate && selected.isReachable() && r.followsOverload():
 				c.answerRequest(r, r.getRouteRefusal())
 			case isTooLate, !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout:
 				c.answerRequest(r, ReplyNoQuorum)

@@ -87,9 +87,9 @@ func (c *core) getLostReply(r *request) Reply {
 }
 
 // getRouteRefusal returns the reply to a request that its route has lost, or that has waited too long for a route.
-// Only a throttle shows that load was the cause.
+// Only a throttle or a replica's refusal shows that load was the cause.
 func (r *request) getRouteRefusal() Reply {
-	if r.wasThrottled {
+	if r.wasThrottled || r.followsOverload() {
 		return ReplyOverloaded
 	}
 	return ReplyNoQuorum

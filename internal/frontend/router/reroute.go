@@ -18,6 +18,9 @@ func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	r.flow.removeFromRoute(r)
 	r.state, r.refusalData = stateReturned, string(reply.Data)
 	r.flow.returnedCount++
+	if r.flow.overloadEnd = 0; r.refusalData == string(ReplyOverloaded.Data) {
+		r.flow.overloadEnd = c.now + RequestTimeout - MinExecutionTime
+	}
 	c.advanceFlow(r.flow)
 }
 
@@ -36,6 +39,8 @@ func (c *core) unblockStaleReads(f *flow) {
 		}
 	}
 }
+
+func (r *request) followsOverload() bool { return r.submitTime < r.flow.overloadEnd }
 
 func (r *request) wasReturned() bool { return r.refusalData != "" }
 

@@ -4,12 +4,9 @@ package nodesim
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T) {
@@ -28,16 +25,16 @@ func TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome(t *testing.T
 		if counts.Unknown > maxCount {
 			t.Errorf("the errors are %+v; expected at most %d -UNKNOWN", counts, maxCount)
 		}
-		knownissue.ExpectFailure(t, func() error {
-			for _, entry := range result.Timeline[settledStart/time.Second:] {
-				if entry.FailureCount > entry.RefusalCount {
-					return fmt.Errorf("second %d has %d failures other than refusals, including unsent commands; expected none from %v on", entry.Second, entry.FailureCount-entry.RefusalCount, settledStart)
-				}
-			}
-			if counts.NoQuorum > maxCount {
-				return fmt.Errorf("the errors are %+v; expected at most %d -NOQUORUM", counts, maxCount)
-			}
-			return nil
-		})
+		if counts.NoQuorum > maxCount {
+			t.Errorf("the errors are %+v; expected at most %d -NOQUORUM", counts, maxCount)
+		}
+		// The timeline counts unsent commands as failures. The load has none before its first sales end, which is after settledStart.
+		lateCount := -counts.NotSent
+		for _, entry := range result.Timeline[settledStart/time.Second:] {
+			lateCount += entry.FailureCount - entry.RefusalCount
+		}
+		if lateCount != 0 {
+			t.Errorf("%d sent commands have failed without a refusal; expected none from %v on", lateCount, settledStart)
+		}
 	})
 }
