@@ -6,11 +6,25 @@ A replica refuses writes after three syncs in a row of 225 ms or more. It measur
 The replica then admitted writes that were closed over until their deadline. `NotifySynced` now takes the current clock. That costs nothing.
 
 `TestSyncIsMeasuredUntilItsEndAndNotTheLastStep` checks the measurement. `TestSyncsJustAboveTheSilenceTimeoutGiveNoLastingUnknownOutcome` had 875 `-UNKNOWN` in 13 s, and has 26 to 69 in five seeds.
-It is still expected to fail on 213 to 583 `-NOQUORUM`, whose cause was not examined.
-The fix also removed the test's check for no failure other than a refusal after 4 s, which a review noticed. The check is restored, and is expected to fail too: seed 1 has 47 in second 6.
-That count includes commands that the load did not send, so it does not show whether any `-UNKNOWN` occurs after 4 s. While it fails, the check of `-NOQUORUM` is not reached.
 
-## Not reproduced
+## The remaining -NOQUORUM
 
-`restart_with_large_store_replies_late`, of the same row, has no test. In the node simulator, 60,000 pipelined writes or reads were answered within 2 s while all stores opened, also at 20 times the processor costs for the writes.
-The simulator charges no time for a store's warm-up, which is the script's probable cause.
+The test still had 213 to 583 `-NOQUORUM`. A replica with a slow log returns writes with `-OVERLOADED`, and they wait in the router for another site. The commands behind them in their flow reached no replica,
+or reached it too late, and the router took that for a missing majority. They now get the refusal of the write that they waited for. Eight seeds have 5 to 47 `-NOQUORUM`, all within 5 s of the onset
+and nearly all behind an unknown write on their key. That costs nothing.
+
+The test's check for no failure other than a refusal after 4 s was wrong: it counted the commands that the load cannot send while no sale opens. It now subtracts those, and passes.
+
+The writes in flight at the onset still get `-UNKNOWN`, 37 to 72 in those seeds. Nearly all later ones are refused while the syncs are slow.
+
+## Late replies after a full restart
+
+`restart_with_large_store_replies_late` is of the same row. Until a store has opened, no slot has a known owner, so the router holds every command for 1.9 s. At each tick it routed all of them again under its mutex,
+which was 17% of that script's profile. It now does so only if one may start or half have expired, so each is routed again about once instead of 19 times. Test: `router.TestTickRoutesNoTaskAgainWhileItsOwnerIsUnknown`.
+
+That removes a cost, and is not shown to be the cause. The script passed once before the change, with a slowest reply of 3.5 s.
+In the node simulator, replies stay in time if the opening nodes lose 80% of their time (`TestRestartOfAllSitesWithSlowStoresRepliesInTime`). They are late if those nodes are also
+[too slow to read their input](unknown-writes-under-cpu-overload.md#more-commands-than-a-node-can-read). Expected to fail: `TestRestartOfAllSitesOnStarvedProcessorsRepliesInTime`.
+
+A restart of 35 nodes on separate machines had 2,476 commands without a reply, all at one site whose other writes were answered within 2.6 s. That suggests one stalled connection rather than a starved node.
+It coincided with a node's execution of its log, which the simulator cannot overlap with its connections. The cause was not found.

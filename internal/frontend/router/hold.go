@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
@@ -25,6 +26,8 @@ type hold struct {
 	keys         map[order.KeyHash]struct{}
 	// spansSlots is set once it awaits an operation on several slots. See hold_multislot.go.
 	spansSlots bool
+	// expiredCount is the number of tasks that have expired. keys still has theirs.
+	expiredCount int
 }
 
 // conflictsWith is false for a nil hold.
@@ -104,9 +107,24 @@ func (c *core) advanceHolds() {
 	}
 }
 
+// expireHolds routes a hold's tasks again only if one may start, or half have expired. While a cluster's stores open, all commands are held.
 func (c *core) expireHolds() {
-	for _, h := range c.holds {
+	for _, h := range slices.Collect(maps.Values(c.holds)) {
+		heldCount := len(h.tasks)
 		c.refuseHeldTasks(h, ReplyNoQuorum, c.isTooLateToStart)
+		if h.expiredCount += heldCount - len(h.tasks); h.expiredCount >= len(h.tasks) || c.hasRoutableTask(h) {
+			c.advanceHold(h)
+		}
 	}
-	c.advanceHolds()
+}
+
+// hasRoutableTask reports whether a task of h has no claim on a slot whose owner is still unknown.
+func (c *core) hasRoutableTask(h *hold) bool {
+	lacksOwner := func(claim slotmap.Run) bool { return c.owners[claim.First].Version == 0 }
+	for index := range h.tasks {
+		if !slices.ContainsFunc(h.tasks[index].operation.Claims, lacksOwner) {
+			return true
+		}
+	}
+	return false
 }
