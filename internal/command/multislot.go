@@ -75,6 +75,14 @@ func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 	return groups, nil
 }
 
+// MayAccessSlots reports whether payload may read or write a row of slots. That includes any payload whose keys do not show its slots.
+func MayAccessSlots(payload []byte, slots slotmap.Table) bool {
+	var decoded program
+	groups, err := GroupKeysBySlot(payload)
+	return err != nil || len(groups) == 0 || decoded.decodePayload(payload) != nil || decoded.isSingle(registry.OpcodeWriteRows) ||
+		slices.ContainsFunc(groups, func(group SlotKeys) bool { return slots.FindRun(group.Slot).Version != 0 })
+}
+
 // listSlots returns the distinct slots of the keys from iterateKeys, in ascending order.
 func (p *program) listSlots() []uint16 {
 	if p.slots == nil {

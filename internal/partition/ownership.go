@@ -78,6 +78,21 @@ func (p *Partition) WaitUntilSettled(ctx context.Context, isExpected func(*slotm
 	})
 }
 
+// WaitUntilUnblocked returns once no proposal on slots waits for a partner that has no majority.
+func (p *Partition) WaitUntilUnblocked(ctx context.Context, slots slotmap.Table) error {
+	return p.pollConfiguration(ctx, func(*replica.Configuration) (bool, error) {
+		return !p.replica.HasStalledProposal(func(payload []byte) bool { return command.MayAccessSlots(payload, slots) }), nil
+	})
+}
+
+// WaitUntilFenced is WaitUntilSettled for a revision that has fenced slots. It does not wait for suspended proposals on other slots.
+func (p *Partition) WaitUntilFenced(ctx context.Context, revision uint64, slots slotmap.Table) error {
+	return p.pollConfiguration(ctx, func(*replica.Configuration) (bool, error) {
+		settled := p.replica.SettleFence(func(payload []byte) bool { return command.MayAccessSlots(payload, slots) })
+		return settled != nil && settled.Revision >= revision, nil
+	})
+}
+
 // PassBarrier returns once the last checkpoint has every write that was acknowledged before the call, and
 // the replica knows every Ownership that was settled before it.
 func (p *Partition) PassBarrier(ctx context.Context) error {

@@ -1,6 +1,6 @@
 # A partner's outage spreads to unrelated keys
 
-Row O3. Models that tested carts and upgrades found five ways in which keys that no transaction names get `-NOQUORUM`. Three are fixed.
+Row O3. Models that tested carts and upgrades found five ways in which keys that no transaction names get `-NOQUORUM`. Three are fixed, and a fourth mostly.
 The tests are in `nodesim/partner_outage_test.go`, and each failed before its fix.
 
 ## Fixed
@@ -18,13 +18,18 @@ Test: `TestWaitingScriptBlocksNoResolveInOtherSlots`.
 **`site_returns_after_shrink_with_blocked_keys`.** A returning replica asked its peers for the inputs of a retired partition, and they waited 8 s for that partition before they answered "collected".
 They now answer at once if the membership shows that it is retired. That answer only starts a snapshot transfer, so it needs no evidence. Test: `TestSiteThatMissedAShrinkRefusesNoKeyOnceItIsReady`.
 
+**`fenced_slots_wait_for_partner`.** A fence settled only once every earlier proposal was complete. It now waits only for the suspended proposals that may access its batch, by their keys, tokens and channels.
+A payload that names none counts for every slot. A batch with a blocked key is not fenced. The script passes, and had 4 of 256 slots refused before.
+Tests: `TestWaitingCartBlocksNoMovingSlot`, `TestBatchWithABlockedKeyIsNotFenced` and `TestRuleX14FenceWaitsOnlyForSuspendedProposalsOnItsSlots`.
+
+The first of those was wrong. Its batch went to the failed partition, not to a healthy one as its comment said, so no fix could pass it. It now moves the batch to partition 2, and fails without the fix in four of four seeds.
+
 ## Open
 
-Neither design below was built.
+**A batch that is fenced just as one of its keys becomes blocked** still waits whole. The partner's outage shows only after a second, and a fence is never undone.
+The batch would have to be divided after its fence. Expected to fail: `TestWaitingCartBlocksNoOtherKeyOfItsMovingBatch`.
 
 **`read_spreads_partner_outage`.** A read that is a proposal can remove expired keys, so every replica must execute it in order, and none may drop it when it suspends it.
-Holding the read at its origin while a piece is overdue only narrows the window to about a round trip. A fix needs a kind of read proposal that has no effect, and that is retried as today's
-kind if it meets an expired key. That changes the protocol. Expected to fail: `TestReadBehindAWaitingCartBlocksNoOtherKey`.
-
-**`fenced_slots_wait_for_partner`.** A fence settles only once every earlier proposal is complete, and a migration refuses a snapshot with any suspended row (rule X14).
-Both would have to consider only the batch's slots. A batch that contains a blocked key would still wait whole, unless it could be divided after its fence. Expected to fail: `TestWaitingCartBlocksNoMovingSlot`.
+Such a read is [no longer proposed](carts-get-noquorum-with-a-majority.md#the-second-set-of-fixes) once its key is two rounds behind, which narrows the window from 1 s to 0.4 s on short links.
+A fix needs a kind of read proposal that has no effect, and that is retried as today's kind if it meets an expired key. Its connection's later writes could then not name it, and would wait a round trip for it.
+That changes the protocol, and was not built. Expected to fail: `TestReadBehindAWaitingCartBlocksNoOtherKey`.

@@ -128,10 +128,15 @@ func (m *Migrator) moveDepartingSlots(ctx context.Context, source *partition.Par
 func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
 	batch := ownership.GetFencedSlots()
 	isFenced := len(batch) > 0
-	// The retirement of a partition must be able to see a departure before it starts. The end of the last batch need not be settled.
-	err := source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
-		return settled.Revision >= ownership.Revision || !isFenced && settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
-	})
+	var err error
+	if isFenced {
+		err = source.WaitUntilFenced(ctx, ownership.Revision, batch)
+	} else {
+		// The retirement of a partition must be able to see a departure before it starts. The end of the last batch need not be settled.
+		err = source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
+			return settled.Revision >= ownership.Revision || settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -182,6 +187,9 @@ func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition,
 	}
 	for passCount, isFenced := 1, false; !isFenced; passCount++ {
 		if err := writer.Flush(ctx); err != nil {
+			return err
+		}
+		if err := source.WaitUntilUnblocked(ctx, step.Slots); err != nil { // A fence would extend the outage of some keys to all slots.
 			return err
 		}
 		if isFenced = time.Since(start) < maxFinalPassTime || passCount == maxCopyPasses; isFenced {
@@ -236,7 +244,7 @@ func (m *Migrator) finishImport(ctx context.Context, writer *migration.Writer, p
 
 // fenceSlots returns once the source's last checkpoint has the final rows of batch (rule 11).
 func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.Table) error {
-	return slotowner.SettleOwnership(ctx, source, func(o *slotmap.Ownership) (bool, error) {
+	changed, err := source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
 		fenced := o.GetFencedSlots()
 		switch {
 		case slices.Equal(fenced, batch):
@@ -249,6 +257,10 @@ func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.
 		o.Table = o.Table.Merge(batch)
 		return true, nil
 	})
+	if err != nil {
+		return err
+	}
+	return source.WaitUntilFenced(ctx, changed.Revision, batch)
 }
 
 // finishBatch follows the import of batch.Slots. batch.Partition is their source.

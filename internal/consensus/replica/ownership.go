@@ -75,12 +75,20 @@ func (r *Replica) checkRequest(q *request) ClaimStatus {
 // SettleOwnership returns the Ownership of the latest epoch that every later barrier reveals and whose
 // predecessors are finished here (rule 11), or nil. It writes a checkpoint, which therefore holds the
 // final rows of the slots that the result has fenced.
-func (r *Replica) SettleOwnership() *slotmap.Ownership {
+func (r *Replica) SettleOwnership() *slotmap.Ownership { return r.settleThrough(r.GetCompletePosition()) }
+
+// SettleFence is SettleOwnership for a caller that needs only the rows of some slots. It waits only for the suspended
+// proposals that mayAccessSlots (rule X14).
+func (r *Replica) SettleFence(mayAccessSlots func(payload []byte) bool) *slotmap.Ownership {
+	return r.settleThrough(r.findCompletePosition(mayAccessSlots))
+}
+
+func (r *Replica) settleThrough(complete order.Position) *slotmap.Ownership {
 	for _, e := range slices.Backward(r.epochs.retained) {
 		issuers := r.selectEstablishedSites(func(h *header) bool {
 			return h.issuingEpoch >= e.number && slices.Contains(r.epochs.getLatest().configuration.Members, h.member)
 		})
-		if issuers.Count() >= r.getMajority() && !r.GetCompletePosition().IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
+		if issuers.Count() >= r.getMajority() && !complete.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
 			r.writeCheckpoint()
 			return e.configuration.Ownership
 		}

@@ -81,6 +81,20 @@ func (r *Replica) GetCompletePosition() order.Position {
 	return limitBySuspension(r.positions.stable, r.findFirstSuspended(r.positions.stable))
 }
 
+// findCompletePosition is GetCompletePosition for the proposals whose commands satisfy isSelected.
+func (r *Replica) findCompletePosition(isSelected func(payload []byte) bool) order.Position {
+	t := &r.transactions.suspension
+	if r.positions.stable.IsBefore(t.resolvedAt) { // A checkpoint could lack the result of a proposal that has left the queue.
+		return r.GetCompletePosition()
+	}
+	for _, p := range t.queue {
+		if t.proposals[p.id] != nil && (p.isCollection || isSelected(p.getCommand())) {
+			return limitBySuspension(r.positions.stable, p.getPosition())
+		}
+	}
+	return r.positions.stable
+}
+
 // GetStaleReadPosition returns the stable position, or the next one if the results of suspended proposals may be stored there.
 func (r *Replica) GetStaleReadPosition() order.Position {
 	if resolvedAt := r.transactions.suspension.resolvedAt; r.positions.stable.IsBefore(resolvedAt) {
@@ -98,6 +112,11 @@ func (r *Replica) IsBlocked(keys []order.KeyHash, payload []byte) bool {
 func (r *Replica) isSuspensionStalled() bool {
 	t := &r.transactions.suspension
 	return len(t.queue) > 0 && r.now.Monotonic-t.waitStart > r.getFailoverTimeout()
+}
+
+// HasStalledProposal reports whether a proposal whose command satisfies isSelected waits for a partner that has no majority.
+func (r *Replica) HasStalledProposal(isSelected func(payload []byte) bool) bool {
+	return r.isSuspensionStalled() && r.findCompletePosition(isSelected) != r.positions.stable
 }
 
 // isRefusedForPartner reports whether a request would wait for a partner that has no majority (rule X14).

@@ -116,16 +116,52 @@ func TestWaitingScriptBlocksNoResolveInOtherSlots(t *testing.T) {
 	})
 }
 
-// Partition 0 has the slots below 5461, and hands them to partition 2 from slot 0 upward. {b} is in slot 3300, and {c} in partition 1.
+// blockKeyBeforeFence is blockKey for {b}, while partition 0 copies its first batch. It has the slots below 5461, and hands them to partition 2 from slot 0 upward.
+func (p procedure) blockKeyBeforeFence(transaction ...any) {
+	time.Sleep(settlingDuration)
+	time.AfterFunc(400*time.Millisecond, func() {
+		if _, err := p.Sites[0][0].GetAdminClient().AdvanceRebalancing(p.t.Context(), admin.RebalanceRequest{Partitions: []slotmap.PartitionID{2}}); err != nil {
+			p.t.Error(err)
+		}
+	})
+	p.blockKey("{b}", transaction...)
+}
+
+// Each batch has a key of the transaction.
+func TestWaitingCartBlocksNoOtherKeyOfItsMovingBatch(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 3, func(t *testing.T, p procedure) {
+		keys, transaction := listKeysInSlots(200, slotmap.SlotCount/3-1), []any{"MSET", "{b}", 1, "{c}", 1}
+		for _, key := range keys {
+			transaction = append(transaction, fmt.Sprint(key, "cart"), 1)
+		}
+		p.blockKeyBeforeFence(transaction...)
+		knownissue.ExpectFailure(t, func() error { return p.checkWrites(keys) })
+	})
+}
+
+// The pause of the destination makes the copy outlast the suspension.
+func TestBatchWithABlockedKeyIsNotFenced(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 3, func(t *testing.T, p procedure) {
+		keys := listKeysInSlots(8, 127)
+		time.AfterFunc(settlingDuration+800*time.Millisecond, func() {
+			for _, isPaused := range []bool{true, false} {
+				for _, machines := range p.Sites {
+					machines[2].SetPaused(isPaused)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		})
+		p.blockKeyBeforeFence("MSET", "{b}", 1, "{c}", 1, fmt.Sprint(keys[0], "cart"), 1)
+		time.Sleep(3 * time.Second)
+		testutil.RequireNoError(t, p.checkWrites(keys))
+	})
+}
+
+// {b} is in slot 3300, and {c} in partition 1.
 func TestWaitingCartBlocksNoMovingSlot(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 3, func(t *testing.T, p procedure) {
-		time.Sleep(settlingDuration)
-		p.waitForSuccess(func(ctx context.Context) error {
-			_, err := p.Sites[0][0].GetAdminClient().AdvanceRebalancing(ctx, admin.RebalanceRequest{Partitions: []slotmap.PartitionID{1, 2}})
-			return err
-		})
-		p.blockKey("{b}", "MSET", "{b}", 1, "{c}", 1)
-		knownissue.ExpectFailure(t, func() error { return p.checkWrites(listKeysInSlots(200, slotmap.SlotCount/3-1)) })
+		p.blockKeyBeforeFence("MSET", "{b}", 1, "{c}", 1)
+		testutil.RequireNoError(t, p.checkWrites(listKeysInSlots(200, slotmap.SlotCount/3-1)))
 	})
 }
 
