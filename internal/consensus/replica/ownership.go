@@ -75,7 +75,9 @@ func (r *Replica) checkRequest(q *request) ClaimStatus {
 // SettleOwnership returns the Ownership of the latest epoch that every later barrier reveals and whose
 // predecessors are finished here (rule 11), or nil. It writes a checkpoint, which therefore holds the
 // final rows of the slots that the result has fenced.
-func (r *Replica) SettleOwnership() *slotmap.Ownership { return r.settleThrough(r.GetCompletePosition()) }
+func (r *Replica) SettleOwnership() *slotmap.Ownership {
+	return r.settleThrough(r.GetCompletePosition())
+}
 
 // SettleFence is SettleOwnership for a caller that needs only the rows of some slots. It waits only for the suspended
 // proposals that mayAccessSlots (rule X14).
