@@ -27,6 +27,8 @@ type flow struct {
 	isForwarded bool
 
 	first, last, firstWaiting *request
+	// observerCounts is nil until hasObserver has run.
+	observerCounts map[order.KeyHash]int
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
@@ -73,6 +75,7 @@ func (c *core) addRequest(session Session, t *task) *request {
 	created := c.freeRequests.takeItem()
 	created.task, created.wasThrottled = *t, f.awaitedLink != nil
 	f.appendRequest(created)
+	f.countObserver(created, 1)
 	c.takeCredit(created)
 	return created
 }
@@ -146,6 +149,7 @@ func (c *core) advanceFlow(f *flow) {
 	for f.first != nil && f.first.state == stateAnswered {
 		answered := f.first
 		f.first, answered.flow = answered.next, nil
+		f.countObserver(answered, -1)
 		c.releaseRequest(answered)
 	}
 	if f.first == nil {

@@ -10,6 +10,7 @@ import (
 
 // A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
 // after it, and repeated with it. Before any other operation on its keys starts, it is repeated at once, as a transaction.
+// See spanning_start.go for the order of their snapshots.
 
 // orderAfterReads precedes the routing of t, and reports whether it has started t itself.
 func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
@@ -48,20 +49,23 @@ func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRe
 
 func compareReads(a, b *spanningRead) int { return cmp.Compare(a.index, b.index) }
 
-// startDependentRead returns false if the read is on several partitions, and would be held.
+// startDependentRead returns false if the read has several keys, and either cannot be watched or would be held.
 func (c *core) startDependentRead(read *spanningRead) bool {
-	if read.operation.MaySpanSlots() {
-		read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
-	}
-	if len(read.parts) > 1 && !c.areOwnersKnown(read.parts) {
-		return false
+	if len(read.operation.Keys) > 1 {
+		if read.operation.CanSplit() {
+			read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
+		}
+		if !c.areOwnersKnown(read.parts) {
+			return false
+		}
 	}
 	for _, predecessor := range read.predecessors {
 		predecessor.successors = append(predecessor.successors, read)
 	}
-	if c.registerRead(read); len(read.parts) > 1 {
+	if c.registerRead(read); len(read.parts) > 0 {
 		c.startWatches(read)
 	} else {
+		c.scheduleSnapshots(read)
 		c.routeTask(read.session, read.deriveTask(read.operation, func(reply Reply) { c.completeRead(read, reply) }))
 	}
 	return true
@@ -79,6 +83,9 @@ func (c *core) completeRead(read *spanningRead, replies ...Reply) {
 			continue
 		}
 		pending = append(pending, next.successors...)
+		if !next.hasSnapshot { // It has failed.
+			c.scheduleSnapshots(next.successors...)
+		}
 		c.finishRead(next)
 		for index, done := range newPartCallbacks(len(next.replies), next.partIndexes, next.requester.done) {
 			c.sendReply(requester{done: done}, next.replies[index])

@@ -7,27 +7,26 @@ import (
 func TestDependentReadThatAMoveDividesRunsAsATransaction(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS b d", "EXISTS a d", "EXISTS d b")
-	s.expectSent("0:b?", "1:d?", "1:ad", "0:b?", "1:d?")
-	s.answerSent(1, "+OK\r\n")
-	s.answerSent(4, "+OK\r\n")
-	s.refuseAsMoved(2)
-	s.expectSent("[0:a]", "[1:d]")
+	s.answerWatches("0:b?", "1:d?", "1:ad?", "0:b?", "1:d?")
+	s.expectSent("0:b", "1:d", "1:ad", "0:b", "1:d")
+	s.answerSent(6, ":1\r\n")
+	s.returnSent(9)
+	s.refuseAsMoved(7)
 
 	// The three reads are unfinished, so each runs again before a write of their common key.
+	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "[0:b]", "[1:d]")
 	s.submitLines("SET d 1")
-	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "[0:b]", "[1:d]", "1:d=1")
+	s.expectSent("1:d=1")
 }
 
 func TestReplyToDividedDependentReadIsMergedInsideTheCore(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS b d", "EXISTS a d")
-	s.expectSent("0:b?", "1:d?", "1:ad")
-	s.answerSent(0, "+OK\r\n")
-	s.answerSent(1, "+OK\r\n")
-	s.expectSent("0:b", "1:d")
+	s.answerWatches("0:b?", "1:d?", "1:ad?")
+	s.expectSent("0:b", "1:d", "1:ad")
 	s.answerSent(3, ":1\r\n")
-	s.refuseAsMoved(2)
 	s.returnSent(4)
+	s.refuseAsMoved(5)
 	s.runDeferredSteps()
 	for index := 0; index < len(s.submissions); index++ {
 		s.submissions[index].done(NewExecutedReply([]byte(":2\r\n")))
@@ -43,9 +42,9 @@ func TestReplyToDividedDependentReadIsMergedInsideTheCore(t *testing.T) {
 func TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS b d", "EXISTS a d")
-	s.expectSent("0:b?", "1:d?", "1:ad")
+	s.expectSent("0:b?", "1:d?", "1:ad?")
 	s.answerSent(1, "+OK\r\n")
-	s.answerSent(2, ":2\r\n")
+	s.answerSent(2, "+OK\r\n")
 	s.mergeTable(moveKey("a", 0))
 	s.submitLines("SET d 1")
 	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "1:d=1")
@@ -54,11 +53,14 @@ func TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite(t *testing.T) {
 func TestReadThatAMoveDividesPrecedesLaterReadsOfItsKeys(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS a d", "EXISTS b d")
-	s.expectSent("1:ad", "0:b?", "1:d?")
+	s.expectSent("1:ad", "0:b?", "1:d?", "1:d")
 	s.answerSent(2, "+OK\r\n")
 	s.refuseAsMoved(0)
-	s.expectSent("[0:a]", "[1:d]")
+	s.returnSent(3)
+	s.expectSent("[0:a]", "[1:d]", "1:d")
 	s.answerSent(1, "+OK\r\n")
+	s.expectSent()
+	s.answerSent(6, ":1\r\n")
 	s.expectSent("0:b", "1:d")
 }
 

@@ -28,7 +28,10 @@ type spanningRead struct {
 	// predecessors are the session's latest earlier reads on its keys. successors is the inverse relation.
 	predecessors, successors []*spanningRead
 	replies                  []Reply
-	hasChanged, isFinished   bool
+	watch                    command.WatchID
+	// awaitedCount is the number of watches and preliminary reads without a successful reply.
+	awaitedCount                        int
+	hasSnapshot, hasChanged, isFinished bool
 }
 
 func (c *core) startSpanningRead(read *spanningRead) {
@@ -41,24 +44,29 @@ func (c *core) startSpanningRead(read *spanningRead) {
 }
 
 func (c *core) startWatches(read *spanningRead) {
-	watch, pendingCount := command.MinWatchID+command.WatchID(rand.Int64()), len(read.parts)
+	read.watch, read.awaitedCount = command.MinWatchID+command.WatchID(rand.Int64()), len(read.parts)
 	if version.GetActive() >= 2 {
-		watch |= command.WatchWithExpiryBounds
+		read.watch |= command.WatchWithExpiryBounds
 	}
 	receiveReply := func(reply Reply) {
-		if pendingCount--; reply.Outcome != replica.OutcomeExecuted {
+		if reply.Outcome != replica.OutcomeExecuted {
 			c.failSpanningRead(read, reply)
-		} else if pendingCount == 0 {
-			c.deferredSteps = append(c.deferredSteps, func() { c.startReadParts(read, watch) })
+		} else if read.awaitedCount--; read.awaitedCount == 0 {
+			c.scheduleSnapshots(read)
 		}
 	}
+	preliminaryReads := c.listPreliminaryReads(read)
+	read.awaitedCount += len(preliminaryReads)
 	for _, part := range read.parts {
-		part.Kind, part.Watch = command.KindStaleRead, watch
+		part.Kind, part.Watch = command.KindStaleRead, read.watch
 		c.startRequest(read.session, read.deriveTask(part, receiveReply))
+	}
+	for _, part := range preliminaryReads {
+		c.startOrHoldTask(read.session, read.deriveTask(part, receiveReply))
 	}
 }
 
-func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
+func (c *core) startReadParts(read *spanningRead) {
 	// A slot may have moved while the watches started. No hold would await a part with those claims.
 	if slices.ContainsFunc(read.parts, func(part command.Operation) bool { return c.table.Supersedes(part.Claims) }) {
 		c.repeatConnectedReads(read)
@@ -67,7 +75,7 @@ func (c *core) startReadParts(read *spanningRead, watch command.WatchID) {
 	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
 	var merged command.ExpiryBounds
 	for index := 0; index < len(read.parts) && !read.isFinished; index++ {
-		read.parts[index].Watch = watch
+		read.parts[index].Watch = read.watch
 		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply Reply) {
 			var bounds command.ExpiryBounds
 			reply.Data, bounds = command.CutExpiryBounds(reply.Data)
