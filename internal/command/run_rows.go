@@ -67,6 +67,7 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		}
 		if mode != RowModeCopy {
 			e.markModified()
+			e.ScriptTime = 0 // Release 05be01f4 drops it with the watch marker.
 			if e.HasValue {
 				e.Incarnation = cmp.Or(e.Incarnation, previous)
 				e.ReportEvent(feed.ClassGeneric, "restore")

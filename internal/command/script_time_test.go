@@ -59,3 +59,18 @@ func TestStoredScriptTimeIsIgnoredAfterAnAcceptedStepBack(t *testing.T) {
 	d.unixOffset = -time.Hour
 	d.runScript(readSeconds + " => 1999996400")
 }
+
+// Release 05be01f4 drops the time with the watch marker, and its replicas must get the same rows.
+func TestRestoreDropsTheScriptTime(t *testing.T) {
+	restoreRows := func(script string) *database {
+		testutil.SetClusterVersion(t, 2)
+		source := newDatabase(t)
+		source.runScript("EVAL " + script + " 1 a")
+		testutil.SetClusterVersion(t, 1)
+		target := newDatabase(t)
+		target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeInsert}, ":0")
+		return target
+	}
+	const increment = "redis.call('INCR',KEYS[1])"
+	requireEqualStates(t, restoreRows(increment+"redis.call('TIME')").state, restoreRows(increment).state)
+}

@@ -14,6 +14,9 @@ That covers two sites and several partitions too. An absent key keeps the time f
 The time is a prefix of the stored watch marker, which earlier releases treat as opaque. A field of its own would have needed four more record formats.
 A time from the position alone, with 8 µs between a site's scripts, needs no row. But a position can be ahead of the true time, and no rule bounds its distance from the time bounds.
 
+A restore first kept the time, whereas release 05be01f4 drops it with the marker. So a backup of cluster version 2, restored into a cluster of both binaries, made `verify` report differing replicas.
+A model that reviewed the fix found that. Only a slot move now copies the time.
+
 **Cost.** A script that calls `TIME` writes its first key even if it changes nothing, with 11 more bytes. Its time can be ahead of the one by which it judges deadlines, by the lag of its lower end behind an earlier script's.
 
 **Tests.** `script_time_test.go`.

@@ -34,7 +34,11 @@ A restored token lasts as long after the restore's start as it would have after 
 
 ## Limits
 
-A segment that was written before the finalization has an estimate, which misses a long token among shorter ones. So does the clock for a long token with a row in the expiry index, which takes an earlier majority of wrong clocks.
+After such a reboot, a long token can still be dropped early in three cases. Each has a test that is expected to fail, with a control under right clocks.
+
+- Its segment was written before the finalization, and has a shorter token from after the reboot. The estimate of the earliest creation time is then that token's. Test: `TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead`.
+- It has a row in the expiry index, which takes an earlier majority of wrong clocks. Test: `TestLongTokenInExpiryIndexSurvivesRebootWithClocksAhead`.
+- [A slot moves](slot-move-after-wrong-boot-repeats-long-token.md) between its partition and one without a long token.
 
 ## Tests
 

@@ -32,6 +32,8 @@ A restricted user's payloads and records with a token have its patterns, which a
 `RESOLVE` by a user without patterns gets an error if a restricted user has committed the token, and may not access the key of the `RESOLVE`. `committed` could be a forged answer about another write, and `aborted` a wrong one about this write.
 So a restricted user who knows a token in advance can still make its victim retry a lost write instead of resolving it.
 
+Two observers [can now disagree](restricted-observer-gets-aborted.md) about one write.
+
 ## Tests
 
 `token_isolation_test.go`. `TestResolveAbortsWritesOfEveryUser` required the bug, and now runs under cluster version 1.

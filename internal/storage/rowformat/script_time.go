@@ -8,7 +8,7 @@ import (
 )
 
 // scriptTimePrefix starts a stored watch marker that has Record.ScriptTime before the marker itself. It is a varint that no
-// encoder writes, so no marker starts with it. A restore by an earlier release drops the time with the marker.
+// encoder writes, so no marker starts with it. A restore drops the time with the marker, in every release.
 const scriptTimePrefix = "\x80\x00"
 
 const scriptTimeBytes = len(scriptTimePrefix) + 8
