@@ -17,8 +17,10 @@ import (
 
 // Limits on requests and replies. Exceeding one is an error that names it.
 const (
-	// MaxWriteKeys bounds the keys of a write or a transaction.
+	// MaxWriteKeys bounds the keys of a write, and of a transaction to which MaxTransactionKeys does not apply.
 	MaxWriteKeys = 1024
+	// MaxTransactionKeys bounds the keys of a transaction that accesses only named keys, from cluster version 2 on.
+	MaxTransactionKeys = 8192
 	// MaxReadKeys bounds the keys of a read.
 	MaxReadKeys = 16384
 	// MaxRequestBytes bounds the arguments of a command, or of all commands of a transaction.

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -175,11 +176,19 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	return compiled.buildMultiKeyWrite(slot)
 }
 
-// buildMultiKeyWrite checks that the program's keys are within MaxWriteKeys. slot is that of its token or first key.
+// getKeyLimit returns the maximum number of the program's distinct keys, and the error for more.
+func (p *program) getKeyLimit() (keyCount int, err error) {
+	if p.isTransaction && !p.added.hasScript && version.GetActive() >= 2 {
+		return MaxTransactionKeys, errNamedKeyCount
+	}
+	return MaxWriteKeys, errWriteKeyCount
+}
+
+// buildMultiKeyWrite checks that the program's keys are within getKeyLimit. slot is that of its token or first key.
 func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 	keys := p.hashClientKeys()
-	if len(keys) > MaxWriteKeys {
-		return Operation{}, errWriteKeyCount
+	if maxKeyCount, err := p.getKeyLimit(); len(keys) > maxKeyCount {
+		return Operation{}, err
 	}
 	if p.added.counters = sortDistinct(p.added.counters); len(p.added.counters) > maxWriteCounters {
 		return Operation{}, errCounterCount

@@ -99,9 +99,9 @@ func TestCallHasTheLimitsOfATransaction(t *testing.T) {
 	repeatedKeys := strings.Repeat(" "+longestKey, command.MaxRequestBytes/rowformat.MaxKeyBytes) // Each is a one-byte index in the call.
 	for text, expectedSubject := range map[string]string{
 		"GET k" + longestKey: "key",
-		"SET a v" + strings.Repeat("v", rowformat.MaxValueBytes): "value",
-		"DEL" + repeatFormat(" {a}%d", command.MaxWriteKeys+1):   "write or transaction",
-		"STALEGET" + repeatFormat(" %d", command.MaxReadKeys+1):  "read",
+		"SET a v" + strings.Repeat("v", rowformat.MaxValueBytes):     "value",
+		"DEL" + repeatFormat(" {a}%d", command.MaxTransactionKeys+1): "transaction",
+		"STALEGET" + repeatFormat(" %d", command.MaxReadKeys+1):      "read",
 		"DEL" + repeatedKeys:      "request",
 		"STALEGET" + repeatedKeys: "request",
 	} {

@@ -66,7 +66,7 @@ func TestLimits(t *testing.T) {
 		"STRLEN a => :1048576",
 		"MSET" + repeatFormat(" {a}%d 1", 1024) + " => +OK",
 		"DEL" + repeatFormat(" {a}%d", 1025) + countError,
-		"MULTI " + repeatFormat("GET {a}%d;", 1025) + countError,
+		"MULTI " + repeatFormat("GET {a}%d;", 8193) + " => -ERR transaction exceeds the limit of 8192 keys",
 		"EXISTS" + repeatFormat(" {a}%d", 16384) + " => :1024",
 		"EXISTS" + repeatFormat(" {a}%d", 16385) + " => -ERR read exceeds the limit of 16384 keys",
 		"MULTI CHECK a EXISTS;" + repeatFormat("ONEXPIRE a {a}%d 1;", 17) +

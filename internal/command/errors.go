@@ -13,6 +13,7 @@ var (
 	errRewrittenSize = registry.NewLimitError("transaction", MaxRewrittenBytes, "bytes (16 MiB) of stored values that it extends or whose expiry it sets")
 	errCopiedSize    = registry.NewLimitError("transaction", maxCopiedBytes, "bytes (16 MiB) of values of which it reads or replaces a part and of pages of collections, counting 16 KiB for each INCRBYFLOAT")
 	errWriteKeyCount = registry.NewLimitError("write or transaction", MaxWriteKeys, "keys")
+	errNamedKeyCount = registry.NewLimitError("transaction", MaxTransactionKeys, "keys")
 	errReadKeyCount  = registry.NewLimitError("read", MaxReadKeys, "keys")
 	errCounterCount  = registry.NewLimitError("transaction", maxWriteCounters, "counters")
 	errRefundCount   = registry.NewLimitError("ONEXPIRE", rowformat.MaxRefunds, "counters per key")

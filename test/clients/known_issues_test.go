@@ -15,12 +15,14 @@ import (
 
 // expectPrintedError marks a known issue whose program prints its error, and otherwise nothing.
 func expectPrintedError(t *testing.T, output string) {
-	knownissue.ExpectFailure(t, func() error {
-		if message := strings.TrimSpace(output); message != "" {
-			return errors.New(message)
-		}
-		return nil
-	})
+	knownissue.ExpectFailure(t, func() error { return parsePrintedError(output) })
+}
+
+func parsePrintedError(output string) error {
+	if message := strings.TrimSpace(output); message != "" {
+		return errors.New(message)
+	}
+	return nil
 }
 
 func TestListedLibrariesRunWhole(t *testing.T) {
@@ -33,6 +35,12 @@ func TestListedLibrariesRunWhole(t *testing.T) {
 	}
 	t.Run("limits resets its storage", func(t *testing.T) { runPython(t, "limits", "limits") })
 	t.Run("rq empties a queue", func(t *testing.T) { runPython(t, "rq", "rq") })
+	t.Run("rq enqueues due jobs of over 4 MiB in all", func(t *testing.T) { runPython(t, "rq", "rq_scheduler") })
+	t.Run("rq enqueues dependents despite its heartbeat", func(t *testing.T) {
+		skipWithoutPythonModule(t, "rq")
+		output := runProgram(t, "", "python3", "python/known_issues.py", "rq_dependents", address)
+		knownissue.ExpectIntermittentFailure(t, func() error { return parsePrintedError(output) })
+	})
 	t.Run("ioredis pipelines a call on two slots", func(t *testing.T) {
 		expectPrintedError(t, runNodeScript(t, "pipelined_call.js", "ioredis-cluster", address))
 	})

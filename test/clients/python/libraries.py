@@ -49,6 +49,9 @@ def check_rq(address: str) -> None:
     rq.Worker([queue], connection=connection).work(burst=True)
     assert [first.return_value(), dependent.return_value()] == [3, 12]
     assert queue.failed_job_registry.get_job_ids() == [failing.id]
+    # A worker reads and enqueues a job's dependents with the same two transactions.
+    jobs = queue.enqueue_many([queue.prepare_data("operator.neg", (index,)) for index in range(1100)])
+    assert rq.job.Job.fetch_many([job.id for job in jobs], connection) == jobs
 
 
 if __name__ == "__main__":

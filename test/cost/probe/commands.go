@@ -57,7 +57,7 @@ func buildState() *commandtest.State {
 	state := commandtest.NewState()
 	runTemplates := func(first int, templates ...string) {
 		for _, template := range templates {
-			reply, err := runCommands(state, [][][]byte{expandTemplate(template, first)}, nil)
+			reply, err := runCommands(state, startTime, [][][]byte{expandTemplate(template, first)}, nil)
 			if requireNoError(err); reply[0] == '-' {
 				log.Fatalf("%s: %s", template, reply)
 			}

@@ -54,7 +54,7 @@ func (frozenState) Set(_, _ []byte) {}
 func (frozenState) Delete([]byte)   {}
 
 // runCommands does the work of the client's node and of one replica. An error is a refusal by the former.
-func runCommands(state command.State, commands [][][]byte, permissions *command.KeyPermissions) (reply []byte, err error) {
+func runCommands(state command.State, now order.Timestamp, commands [][][]byte, permissions *command.KeyPermissions) (reply []byte, err error) {
 	options := command.Options{Permissions: permissions, Scripts: new(command.ScriptCache)}
 	var operation command.Operation
 	if len(commands) == 1 {
@@ -65,9 +65,9 @@ func runCommands(state command.State, commands [][][]byte, permissions *command.
 	if err != nil {
 		return nil, err
 	}
-	payload, _ := command.AddTimeBounds(order.NewInstant(startTime), operation.Payload)
+	payload, _ := command.AddTimeBounds(order.NewInstant(now), operation.Payload)
 	for keys := operation.Keys; ; {
-		reply, undeclared, err := command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, keys, payload, true)
+		reply, undeclared, err := command.Execute(state, order.Position{Epoch: 1, Timestamp: now}, keys, payload, true)
 		if requireNoError(err); undeclared == nil {
 			return reply, nil
 		}
@@ -82,7 +82,7 @@ func measureRequest(state command.State, r request) (isBounded bool) {
 	clearCounters()
 	runtime.ReadMemStats(&before)
 	go func() {
-		reply, err := runCommands(state, commands, r.permissions)
+		reply, err := runCommands(state, startTime, commands, r.permissions)
 		if err != nil && !r.mayBeRefused {
 			log.Fatalf("%s is not accepted: %v", r.name, err)
 		}
@@ -112,11 +112,12 @@ func main() {
 	flag.Parse()
 	version.Activate(formats.MaxCluster)
 	selection, state := regexp.MustCompile(*pattern), frozenState{buildState()}
+	addWideKeys(state.State)
 	if countBlocks() == 0 {
 		log.Fatal("the probe has no coverage counters")
 	}
 	exitCode := 0
-	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests(), listRewriteRequests()) {
+	for index, r := range slices.Concat(listCommandRequests(), listFunctionRequests(), listKeyRequests(), listCompilationRequests(), listRewriteRequests(), listWideRequests()) {
 		if index%*shardCount == *shardIndex && selection.MatchString(r.name) && !measureRequest(state, r) {
 			exitCode = 1
 		}

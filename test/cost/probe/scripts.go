@@ -35,7 +35,7 @@ var functionArguments = []string{
 
 // listFunctionRequests calls each library function with each of functionArguments.
 func listFunctionRequests() (requests []request) {
-	reply, err := runCommands(commandtest.NewState(), buildEval(functionListSource, nil, nil), nil)
+	reply, err := runCommands(commandtest.NewState(), startTime, buildEval(functionListSource, nil, nil), nil)
 	if requireNoError(err); reply[0] != '+' {
 		log.Fatalf("the list of functions is %q", reply)
 	}
