@@ -15,6 +15,11 @@ The lead counts at most 200 ms of jitter and 20 ms of stalls. All of 60 seeds th
 
 Under a delegate, a piece that meets a longer delay takes another round.
 
+## What remains
+
+Under `auto`, with slow processors at one site between the pauses, 1 of 56 seeds still gave one connection three `-OVERLOADED` for commands that it sent 2.4 s after the faults. No lead was long there.
+The protocol clocks of that site's two nodes differed by about 100 ms, and its transactions on hot keys took up to 39 rounds of offers. I did not trace why. `TestServiceResumesAfterPausesAndSlowProcessors` is expected to fail in some seeds.
+
 ## Tests
 
 `TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.

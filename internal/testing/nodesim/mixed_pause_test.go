@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/mixedload"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -35,5 +36,16 @@ func TestUnknownWritePrecedesLaterCommandsAfterPauses(t *testing.T) {
 func TestServiceResumesAfterPausesOfAWholePartition(t *testing.T) {
 	checkAfterPartitionPauses(t, 1, func(t *testing.T, r *mixedRun, history *mixedload.History) {
 		testutil.RequireNoError(t, history.CheckService(r.serviceStart, r.load.GetTime()))
+	})
+}
+
+func TestServiceResumesAfterPausesAndSlowProcessors(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		r := startMixedRun(t, seed, func(*rand.Rand) mixedPlan {
+			return mixedPlan{SiteCount: 3, NodesPerSite: 2, Scheme: "auto", DelayDivisor: 1, FaultKinds: []faultKind{faultSlowProcessor, faultPartitionPause}}
+		})
+		history, err := r.recordHistory()
+		testutil.RequireNoError(t, err)
+		knownissue.ExpectIntermittentFailure(t, func() error { return history.CheckService(r.serviceStart, r.load.GetTime()) })
 	})
 }
