@@ -95,13 +95,18 @@ func (x *executor) appendLateEntries(entries []*entry) []*entry {
 	return entries
 }
 
-// declaresScriptSlot reports whether the program has a script, and its proposal declares all slots of its keys.
+// declaresScriptSlot reports whether the program may use any key of its slots, and its proposal declares them all.
 func (x *executor) declaresScriptSlot() bool {
 	slotKeys := order.SelectSlotKeys(x.sortedDeclared)
-	return len(slotKeys) > 0 && x.program.hasInvocation && !slices.ContainsFunc(x.program.listSlots(), func(slot uint16) bool {
+	return len(slotKeys) > 0 && (x.program.hasInvocation || x.mayUseAnyCounter()) && !slices.ContainsFunc(x.program.listSlots(), func(slot uint16) bool {
 		_, isDeclared := slices.BinarySearch(slotKeys, order.GetSlotKey(slot))
 		return !isDeclared
 	})
+}
+
+// mayUseAnyCounter reports whether the program may refund at once. No retry can predict the counters of concurrent holds.
+func (x *executor) mayUseAnyCounter() bool {
+	return x.GetClusterVersion() >= 2 && slices.ContainsFunc(x.program.instructions, func(i registry.Instruction) bool { return mayRefundImmediately(&i) })
 }
 
 // PredictSlotKeys returns the slot keys of payload if one of its scripts has needed a slot in this process. It is only a hint.

@@ -1,6 +1,6 @@
 # Releases by `EXPIRE seat 0` make pipelines time out
 
-**Found** by a model that tested the clients. It is partly fixed.
+**Found** by a model that tested the clients.
 
 **Symptom.** Each of seven sites sent 100 operations a second on 20 seats, over one connection. 70% were holds with a refund to the customer's own counter, and 30% were `EXPIRE seat 0`.
 Without a fault, a third got `-UNKNOWN` or `-NOQUORUM`.
@@ -33,7 +33,10 @@ The load above then had no error in two runs, at a median of 0.27 s.
 
 **Cost.** A replica decodes each voided write, and before a retry it scans the queues of that retry's keys. A partition keeps a second table of up to 128 counters for each of about 1,024 keys. A first attempt is unchanged.
 
-**What remains.** No hint covers a hold that is still on its way from another site, and each such miss costs the connection a round trip. A retry that conflicts with its whole slot would always succeed, but that changes the protocol's conflict rule.
+**The second fix.** No hint covers a hold that is still on its way from another site, and each such miss cost the connection a round trip. Since rule 21 covers these commands, their third attempt was already slot-wide,
+but execution accepted a slot key for a counter only in a script. From cluster version 2 on it does so for any program that may refund at once, so the third attempt cannot miss. That adds no cost.
+In the node simulator, seven sites with 500 operations a second each had 2,461 and 2,667 `-NOQUORUM` of 21,000 in two seeds, and have no error.
 
 **Tests.** `replica.TestEverySiteObservesAVoidedWrite`, `replica.TestRetryObservesThePendingWritesOnItsKeysOnce`, `partition.TestRetriedPipelineDeclaresABoundedNumberOfConcurrentCounters` and `partition.TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites`.
-`replica.TestUnseenCountersCostAPipelineOneRetry` is expected to fail.
+The second fix has `nodesim.TestPipelinedHoldsAndImmediateExpiriesOfAllSitesGetNoError` and `command.TestSlotWideImmediateExpiryNeedsNoCounterKeyFromClusterVersion2`.
+Those replace the expected failure `TestUnseenCountersCostAPipelineOneRetry`. Its state machine accepted no slot key and no dry run, so no fix could pass it. It asked for one retry, where the product needs up to two.

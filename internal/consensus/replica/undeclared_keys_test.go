@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // refundingMachine needs the hash of each payload as a further key, and evaluates no read.
@@ -67,7 +65,7 @@ func TestEverySiteObservesAPayloadThatLackedKeys(t *testing.T) {
 }
 
 // runPipelineWithUnseenCounters executes one write for each byte of payloads, in one session. No dry run finds their counters.
-func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeConcurrent func([]byte)) (maxAttemptCount int) {
+func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeConcurrent func([]byte)) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	for _, n := range []*testNode{a, b, c} {
 		n.executor.machine, n.observeConcurrent = refundingMachine{n.executor.machine}, observeConcurrent
@@ -75,14 +73,13 @@ func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeConcurr
 	for _, payload := range []byte(payloads) {
 		a.Submit(a.getClock(), Request{
 			Session: SessionID{Connection: 1}, Keys: []order.KeyHash{1}, Payload: []byte{payload},
-			Done: func(result Result) { maxAttemptCount = max(maxAttemptCount, result.AttemptCount) },
+			Done: func(Result) {},
 		})
 	}
 	for range 8 * len(payloads) {
 		passCloseDeadline(a, b, c)
 	}
 	b.requireValue(payloads)
-	return maxAttemptCount
 }
 
 func TestEverySiteObservesAVoidedWrite(t *testing.T) {
@@ -107,15 +104,4 @@ func TestRetryObservesThePendingWritesOnItsKeysOnce(t *testing.T) {
 			t.Errorf("the retry observed %q; expected xy", observed)
 		}
 	}
-}
-
-// The counter of a hold that is still on its way from another site is such an unseen one.
-func TestUnseenCountersCostAPipelineOneRetry(t *testing.T) {
-	attemptCount := runPipelineWithUnseenCounters(t, "xyz", nil)
-	knownissue.ExpectFailure(t, func() error {
-		if attemptCount > 2 {
-			return fmt.Errorf("a write of the pipeline took %d attempts, expected at most 2", attemptCount)
-		}
-		return nil
-	})
 }

@@ -77,7 +77,7 @@ func TestPipelineOfAlternatingHoldsAndCartsGetsNoError(t *testing.T) {
 	})
 }
 
-// streamCommands sends commandCount inline commands on one connection to m, one each interval, without waiting for their replies, which must be single lines.
+// streamCommands sends commandCount inline commands on one connection to m, one each interval, without waiting for their replies, which must be single lines or arrays of those.
 func (p procedure) streamCommands(m *Machine, commandCount int, interval time.Duration, replies *replyCounts, buildCommand func() string) {
 	connection, err := p.clients.DialContext(p.t.Context(), "tcp", m.ClientAddress)
 	if err != nil {
@@ -95,6 +95,10 @@ func (p procedure) streamCommands(m *Machine, commandCount int, interval time.Du
 		if message, isError := strings.CutPrefix(lines.Text(), "-"); isError {
 			replies.addReply(errors.New(message))
 		} else {
+			var elementCount int
+			for _, _ = fmt.Sscanf(message, "*%d", &elementCount); elementCount > 0; elementCount-- { // Any other reply has none.
+				lines.Scan()
+			}
 			replies.addReply(nil)
 		}
 	}
