@@ -22,7 +22,7 @@ func TestSlotWideImmediateExpiryNeedsNoCounterKeyFromClusterVersion2(t *testing.
 		if test.version != 0 {
 			payload[0] = test.version << 4
 		}
-		keys := append(operation.Keys, order.GetSlotKey(slotmap.GetSlot([]byte(test.slotOwner))))
+		keys := []order.KeyHash{operation.Keys[0], order.GetSlotKey(slotmap.GetSlot([]byte(test.slotOwner)))}
 		_, undeclared, err := command.Execute(d.state, order.Position{Epoch: 2, Timestamp: d.now}, keys, payload, true)
 		testutil.RequireNoError(t, err)
 		if refunded := d.runLine("GET {s}free"); (undeclared != nil) != test.isRetryExpected || (refunded == "1") == test.isRetryExpected {
