@@ -152,17 +152,17 @@ func (p *program) listNamedKeys() (keys [][]byte) {
 	return keys
 }
 
-// resolvePatterns select the writes that a restricted user's RESOLVE aborts under cluster version 1. They match every key.
+// resolvePatterns select the writes that a restricted user's RESOLVE aborts. They match every key, since the reply "aborted" is final.
 var resolvePatterns = [][]byte{[]byte("*")}
 
 // setPermissions follows setToken, and copies the part of permissions that a replica needs.
 func (p *program) setPermissions(permissions *KeyPermissions, needsPatterns bool) {
 	switch {
 	case permissions == nil:
-	case needsPatterns, p.tokenKey != nil && version.GetActive() >= 2: // They are the scope of the token's record.
-		p.permissions = *permissions
 	case p.isSingle(registry.OpcodeResolve):
 		p.permissions = KeyPermissions{owner: permissions.owner, patterns: resolvePatterns}
+	case needsPatterns, p.tokenKey != nil && version.GetActive() >= 2: // They are the scope of the token's record.
+		p.permissions = *permissions
 	case p.tokenKey != nil:
 		p.permissions.owner = permissions.owner
 	}

@@ -180,6 +180,10 @@ func TestTokenRevealsNothingToAnotherUser(t *testing.T) {
 
 func TestResolveAbortsWritesOfEveryUserUnderClusterVersion1(t *testing.T) {
 	testutil.SetClusterVersion(t, 1)
+	TestResolveAbortsWritesOfEveryUser(t)
+}
+
+func TestResolveAbortsWritesOfEveryUser(t *testing.T) {
 	const abort = "a=a*: RESOLVE a{s} t 0 => *1 aborted"
 	runScriptsAsUsers(t, map[string]string{
 		"cancelled writes": abort + `

@@ -1,8 +1,12 @@
 package command_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const (
@@ -12,21 +16,22 @@ const (
 )
 
 func TestRestrictedUserCannotAbortWriteOfOtherKeys(t *testing.T) {
+	d := newDatabase(t)
+	d.options.Permissions = command.NewKeyPermissions("carts", []string{"cart:*"})
+	d.runLine("RESOLVE cart:{s} order-1 0")
+	d.options.Permissions = nil
+	knownissue.ExpectFailure(t, func() error {
+		if reply := d.runLine("ONCE order-1 INCR seat:{s}"); reply != ":1" {
+			return fmt.Errorf("the write got %q after another user's RESOLVE, expected :1", reply)
+		}
+		return nil
+	})
+}
+
+func TestAbortsOfSeveralUsersApplyToAll(t *testing.T) {
 	runScriptsAsUsers(t, map[string]string{
-		"user without patterns": restrictedAbort + `
-			root: ONCE t INCR b{s} => :1
-			root: ONCE t INCR b{s} => :1
-			root: RESOLVE b{s} t 0 => *2 committed :1
-			root: RESOLVE a{s} t 0 => *2 committed :1
-			a=a*: RESOLVE a{s} t 0 => ` + replyForeignToken + `
-			a=a*: ONCE t INCR a{s} => ` + replyTokenMismatch,
-		"user with other patterns": restrictedAbort + `
-			b=b*: MULTI TOKEN b{s} t; INCR b1; INCR b2 => *3 +OK :1 :1
-			root: MULTI TOKEN b{s} t; INCR b1; INCR b2 => *3 +OK :1 :1
-			b=b*: RESOLVE b{s} t 0 => *2 committed *3 +OK :1 :1
-			a=a*: ONCE t INCR a{s} => ` + replyAbortedToken,
 		"aborts of several users": restrictedAbort + `
-			b=b*: RESOLVE b{s} t 0 => *1 aborted
+			b=b*: RESOLVE b{s} t 0 => ` + replyForeignToken + `
 			b=b*: ONCE t INCR b{s} => ` + replyAbortedToken + `
 			root: ONCE t INCR a{s} => ` + replyAbortedToken + `
 			root: RESOLVE c{s} t 0 => *1 aborted
@@ -59,7 +64,7 @@ func TestRestrictedUserAbortsWritesThatNameItsKeys(t *testing.T) {
 			root: advance 1m
 			` + restrictedAbort + `
 			root: RESOLVE b{s} t 7300 => *1 forgotten
-			b=b*: RESOLVE b{s} t 7300 => *1 forgotten`,
+			b=b*: RESOLVE b{s} t 7300 => ` + replyForeignToken,
 	})
 }
 
@@ -81,6 +86,8 @@ func TestRestrictedUserCannotUseTokenOfOtherKeysFirst(t *testing.T) {
 			root: RESOLVE c{s} t 0 => *2 committed :1
 			a=a*: RESOLVE a{s} t 0 => *2 committed :7
 			b=b*: RESOLVE b{s} t 0 => *2 committed *3 +OK :1 :1`,
+		"key of TOKEN": firstUse + `
+			root: MULTI TOKEN a{s} t; INCR b{s}; INCR b1 => ` + replyTokenMismatch,
 		"failed transaction": `
 			a=a*: MULTI TOKEN a{s} t; CHECK a{s} EXISTS => -CHECKFAILED 1 a{s}
 			a=a*: RESOLVE a{s} t 0 => *1 aborted

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// From cluster version 2 on, the record of a user with key patterns has a scope: its owner's commands, and those that name
+// From cluster version 2 on, the record of a write by a user with key patterns has a scope: its owner's commands, and those that name
 // a key which matches the patterns. Any other write with that token runs, and its row keeps the earlier records.
 // A retry names the keys of its first attempt, so it is within the scope of that record whichever user sends it.
 
@@ -79,7 +80,7 @@ func (x *executor) addScope(token, previous *rowformat.TokenRecord) {
 		// The row lasts as long as each record. It is a compact one, which the bound must not cover yet.
 		token.Deadline = max(token.Deadline, previous.Deadline, order.Milliseconds(x.getTokenBound().Deadline))
 		token.EarlierRecords = previous.EncodeRecords()
-	} else if previous.IsPartialAbort() || x.GetClusterVersion() < 2 {
+	} else if previous.IsPartialAbort() || x.GetClusterVersion() < 2 || x.program.isSingle(registry.OpcodeResolve) {
 		return
 	}
 	if token.OwnerPatterns = x.program.permissions.patterns; token.IsScoped() {

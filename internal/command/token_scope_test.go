@@ -1,11 +1,9 @@
 package command_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // The key of RESOLVE only names the slot, so an observer with key patterns can ask about a write of other keys that is in flight.
@@ -16,10 +14,7 @@ func TestRestrictedObserverAgreesWithTheSender(t *testing.T) {
 	observed := d.runLine(resolve)
 	d.options.Permissions = nil
 	d.runLine("ONCE order-1 DECRBY wallet:{s} 30")
-	knownissue.ExpectFailure(t, func() error {
-		if outcome := d.runLine(resolve); observed == aborted && outcome != aborted {
-			return fmt.Errorf("the sender's RESOLVE replied %q after the observer's %q", outcome, observed)
-		}
-		return nil
-	})
+	if outcome := d.runLine(resolve); observed != aborted || outcome != aborted {
+		t.Errorf("the observer's RESOLVE replied %q and the sender's %q, expected %q for both", observed, outcome, aborted)
+	}
 }

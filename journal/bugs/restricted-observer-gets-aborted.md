@@ -1,6 +1,6 @@
 # A user with key patterns gets "aborted" for a write that then commits
 
-Open. A model that reviewed the [scope of token records](restricted-user-aborts-foreign-write.md) found it. It is [an earlier bug](partial-abort.md) by a narrower trigger, and release 05be01f4 does not have it.
+A model that reviewed the [scope of token records](restricted-user-aborts-foreign-write.md) found it. It is [an earlier bug](partial-abort.md) by a narrower trigger, and release 05be01f4 does not have it.
 
 On three real nodes, `orders` had the pattern `order:*`, and `app` had none. The write was delayed on its connection.
 
@@ -15,7 +15,7 @@ The key of `RESOLVE` only names the slot, and an unknown outcome is to resolve t
 
 ## Cause
 
-From cluster version 2 on, a restricted user's abort applies only to writes that name one of its keys. Its reply is the same as that of an abort for all.
+From cluster version 2 on, a restricted user's abort applied only to writes that name one of its keys. Its reply was the same as that of an abort for all.
 
 ## Options
 
@@ -26,4 +26,10 @@ This history is also the one in which a restricted user aborts another's write. 
 | `RESOLVE` sends the pattern `*`, as under cluster version 1 | All observers agree, and a restricted user's write still preempts no other. Whoever knows a token in advance can abort its write again |
 | Another reply than `aborted` for a restricted user | It fixes both bugs, but every program that resolves its own writes as such a user must change |
 
-Test: `TestRestrictedObserverAgreesWithTheSender`, expected to fail.
+## Fix
+
+The first option, which undoes that part of the earlier fix. A wrong answer about a payment is worse than a write that fails with a clear error and no effect, and the second option breaks documented programs.
+An unused token gets the record of the release, so another restricted user's `RESOLVE` of it gets `-NOPERM` again; two cases that were written for the undone design now expect that.
+Its cost is that the abort of row S2 is open again.
+
+Tests: `TestRestrictedObserverAgreesWithTheSender`, and `TestResolveAbortsWritesOfEveryUser`, which runs under both cluster versions again.

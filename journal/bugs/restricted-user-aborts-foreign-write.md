@@ -1,6 +1,6 @@
-# A user with key patterns could abort another user's write
+# A user with key patterns can abort another user's write
 
-Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it.
+Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it. The first use of another's token is fixed, and the abort is open.
 
 A user with the pattern `cart:*` sends `RESOLVE cart:{show:1} order-81 1`. Another user's first `ONCE order-81 SET {show:1}seat sold` then gets `-ABORTED`.
 The write has a clear error and no effect, so no data is lost. The token must be known in advance.
@@ -14,7 +14,7 @@ A token is a slot and a name, and a hash tag reaches any slot.
 From cluster version 2 on, the record of a user with patterns keeps those patterns as its scope. A write that names no matching key, and is not the owner's, runs, and its row keeps the earlier records.
 A retry names the same keys, so it finds its record under any user. That also covers a token that the restricted user has used for a write of its own.
 
-The cluster cannot tell whether a restricted user resolves its own lost write or asks about one that has yet to arrive. So `aborted` now speaks only of the writes in its scope, which include all that this user could have sent.
+The cluster cannot tell whether a restricted user resolves its own lost write or asks about one that has yet to arrive. So at first `aborted` spoke only of the writes in its scope, which include all that this user could have sent.
 [An earlier rule](partial-abort.md) did the same, and was removed because it ignored the key of `TOKEN`, and left the first use open. The payload now has that key unless the transaction names it anyway.
 Once any write with the token has committed, no user gets `aborted`.
 
@@ -32,8 +32,11 @@ A restricted user's payloads and records with a token have its patterns, which a
 `RESOLVE` by a user without patterns gets an error if a restricted user has committed the token, and may not access the key of the `RESOLVE`. `committed` could be a forged answer about another write, and `aborted` a wrong one about this write.
 So a restricted user who knows a token in advance can still make its victim retry a lost write instead of resolving it.
 
-Two observers [can now disagree](restricted-observer-gets-aborted.md) about one write.
+## The abort stays
+
+With that scope for `RESOLVE`, two observers [disagreed](restricted-observer-gets-aborted.md) about one write, so it was undone. While the reply is `aborted`, the other write must either fail or contradict it.
+Only another reply, or patterns for the names of tokens, would fix both, and either breaks every program that resolves writes as a restricted user.
 
 ## Tests
 
-`token_isolation_test.go`. `TestResolveAbortsWritesOfEveryUser` required the bug, and now runs under cluster version 1.
+`token_isolation_test.go`. `TestRestrictedUserCannotAbortWriteOfOtherKeys` is expected to fail.
