@@ -26,7 +26,6 @@ func LoadPages(state State, payload []byte) {
 	}
 	hasPages := slices.ContainsFunc(x.collections.tracked, func(t *trackedCollection) bool { return t.decodeSummary().PageCount > 0 })
 	if hasPages || x.program.isSingle(registry.OpcodeSweepPages) {
-		x.declared, x.reply.IsDiscarding = x.program.hashClientKeys(), true
-		x.runInstructions()
+		x.runDiscardingReply()
 	}
 }

@@ -2,6 +2,7 @@ package command_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
@@ -45,6 +46,25 @@ func TestLoadPagesToleratesRowsOfSeveralVersions(t *testing.T) {
 			}
 			if family != "bitmaps" && state.getCountsByKind[rowformat.RowPage] == 0 {
 				t.Error("LoadPages has read no page")
+			}
+		})
+	}
+}
+
+func TestRunWithoutEffectToleratesOutdatedAndMissingRows(t *testing.T) {
+	for family, templates := range templatesByFamily {
+		t.Run(family, func(t *testing.T) {
+			d, state := newDatabase(t), &mixedState{random: newGenerator(1, 2), versions: []*commandtest.State{commandtest.NewState()}}
+			for index := range 300 {
+				state.versions = append(state.versions[:min(len(state.versions), 1+index%6)], d.state.Clone())
+				arguments := state.random.generateCommand(templates)
+				if operation, err := command.Compile(arguments, d.options); err == nil {
+					command.RunWithoutEffect(state, d.now.Add(time.Duration(index%2)*time.Hour), operation.Payload)
+				}
+				d.runCommand(arguments)
+			}
+			if family != "bitmaps" && state.getCountsByKind[rowformat.RowPage] == 0 {
+				t.Error("RunWithoutEffect has read no page")
 			}
 		})
 	}

@@ -33,6 +33,7 @@ type admission struct {
 	rewrittenKeys command.ChargedKeys
 	dryRunCost    int
 	measuredCosts measuredCosts
+	costSampler   costSampler
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.
@@ -66,8 +67,8 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		case a.getAvailableCost() > 0 && !a.queue.hasSession(next.session) && a.pacer.canStart(now, next.operation.Slot):
 			chargeAndStart(next)
 		case a.canUseReserve(next):
+			chargeAndStart(next) // It may raise the cost.
 			a.reservedCost -= float64(next.cost)
-			chargeAndStart(next)
 		case a.queue.hasCapacity(next, a.getQueueLength(now)):
 			a.queue.pushSubmission(next)
 		default:

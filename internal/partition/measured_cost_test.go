@@ -1,15 +1,14 @@
 package partition
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const longScriptDuration = 5 * time.Millisecond
@@ -43,12 +42,57 @@ func TestAdmissionReservesTheMeasuredCostOfAScript(t *testing.T) {
 }
 
 func TestScriptThatBecomesLongStallsNoPartition(t *testing.T) {
-	knownissue.ExpectFailure(t, func() error {
-		if stall := time.Duration(countAdmittedScripts(t, slices.Repeat([]time.Duration{costUnitDuration}, 100)...)) * longScriptDuration; stall > router.MinExecutionTime {
-			return fmt.Errorf("the admitted scripts can take %v; expected at most %v", stall, router.MinExecutionTime)
+	const source = "local sum = 0 for index = 1, tonumber(ARGV[1]) do sum = sum + index end return redis.call('SET', KEYS[1], sum)"
+	long, short := compileOperation(t, "EVAL", source, "1", "a", "90000"), compileOperation(t, "EVAL", source, "1", "a", "1")
+	for _, period := range []int{1, 2, 5} {
+		driver := newUnstartedPartition(t)
+		driver.interval.Earliest = order.Timestamp(time.Hour)
+		for range 100 {
+			driver.admission.measuredCosts.recordExecution(short.CostClass, costUnitDuration)
 		}
-		return nil
-	})
+		arrived := make([]submission, initialLimit)
+		for index := range arrived {
+			arrived[index] = submission{session: router.Session{Number: uint64(index)}, operation: short, done: func(router.Reply) {}}
+			if index%period == 0 {
+				arrived[index].operation = long
+			}
+		}
+		driver.admitOperations(arrived)
+		longCount := (len(arrived) - driver.admission.queue.waitingCount + period - 1) / period
+		if stall := time.Duration(longCount) * longScriptDuration; stall > router.MinExecutionTime {
+			t.Errorf("if 1 of %d scripts is long, the admitted ones can take %v; expected at most %v", period, stall, router.MinExecutionTime)
+		}
+		if reply, _ := driver.options.Machine.Read(order.NewInstant(1), compileOperation(t, "EXISTS", "a").Payload); string(reply) != ":0\r\n" {
+			t.Errorf("EXISTS replies %q before any execution; expected 0", reply)
+		}
+	}
+}
+
+func TestReserveIsChargedTheCostThatAStartAdds(t *testing.T) {
+	var a admission
+	a.inFlightCost, a.isBehind, a.reservedCost = baselineLimit, true, minLimit
+	arrived, startedCount := make([]submission, 100), 0
+	for index := range arrived {
+		arrived[index] = submission{session: router.Session{Number: uint64(index)}, operation: command.Operation{Slot: uint16(index)}}
+	}
+	a.admitOperations(0, arrived, func(started *submission) { started.cost, startedCount = minLimit, startedCount+1 }, func(*submission) {})
+	if startedCount != 1 {
+		t.Errorf("%d operations that each cost the whole reserve start; expected 1", startedCount)
+	}
+}
+
+func TestSamplingReturnsToItsIntervalAfterAnUnderestimate(t *testing.T) {
+	var sampler costSampler
+	sampleCount, excessCost, duration := 0, 0, time.Second
+	for range 12 * samplingInterval {
+		excessCost += sampler.sampleCost(&submission{operation: command.Operation{CostClass: 1}, cost: 1}, func(*command.Operation) time.Duration {
+			defer func() { sampleCount, duration = sampleCount+1, costUnitDuration }()
+			return duration
+		})
+	}
+	if expected := 1 + samplingInterval + 10; sampleCount != expected || excessCost != maxSampleCost-1 {
+		t.Errorf("%d samples added the cost %d; expected %d and %d", sampleCount, excessCost, expected, maxSampleCost-1)
+	}
 }
 
 func TestReplyHasTheMeasuredCost(t *testing.T) {

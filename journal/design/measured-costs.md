@@ -61,6 +61,5 @@ The credits still cover 200 ms or 32 MiB. The gain on real processes was not mea
 
 ## What remains
 
-- Commands that turn costly at once are admitted at their earlier cost for one round trip, if they come from hundreds of connections, or from one whose credits have just grown.
-  `partition.TestScriptThatBecomesLongStallsNoPartition` is expected to fail. Only the limit in each proposal would end that.
+- The [sampling before the proposal](../bugs/burst-of-long-scripts-stalls-partition.md) sees only the rows in memory, and no transaction across partitions.
 - Without the table of reply sizes, most of a pipeline of long reads got `-OVERLOADED` after short replies. A [review](../reviews/flow-control.md) restored it for reads.

@@ -1,0 +1,25 @@
+package command
+
+import "github.com/vurelia/onetrip/internal/consensus/order"
+
+// RunWithoutEffect runs the scripts and collection commands of payload at now, so that the caller can time them. It calls only
+// Get of state, whose rows may be outdated, inconsistent or missing. It skips a piece, whose input is in other partitions.
+func RunWithoutEffect(state State, now order.Timestamp, payload []byte) {
+	payload, isTimeBounded := AddTimeBounds(order.NewInstant(now), payload)
+	if !isTimeBounded {
+		return
+	}
+	x, err := acquireExecutor(discardingState{state}, order.Interval{}, payload)
+	defer x.returnToPool()
+	if err == nil && x.program.hasInvocation && x.program.validateProgram(payload) == nil {
+		x.version = payload[0] >> 4 // It selects the commands and the limits.
+		x.fetchProgramEntries()
+		x.runDiscardingReply()
+	}
+}
+
+// runDiscardingReply runs the instructions, and does not commit them.
+func (x *executor) runDiscardingReply() {
+	x.declared, x.reply.IsDiscarding = x.program.hashClientKeys(), true
+	x.runInstructions()
+}
