@@ -71,6 +71,11 @@ func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
 // CompileSlotMigrationStep returns the write of step, which stores or deletes rows as RowModeCopy does.
 // A committed invalid row would stop every replica, so a step with one only replies with an error.
 func CompileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row) Operation {
+	return compileSlotMigrationStep(step, rows, func(*registry.Instruction) {})
+}
+
+// compileSlotMigrationStep lets encodeValues replace the values of the valid rows.
+func compileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row, encodeValues func(write *registry.Instruction)) Operation {
 	write := registry.Instruction{Opcode: registry.OpcodeWriteRows, Words: make([][]byte, 0, 2*len(rows))}
 	var collectionOwners []order.KeyHash
 	for _, row := range rows {
@@ -81,6 +86,7 @@ func CompileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row) Oper
 		write.Words = append(write.Words, row.StorageKey, row.Value)
 		collectionOwners = row.AppendCollectionOwner(collectionOwners)
 	}
+	encodeValues(&write)
 	compiled := program{instructions: []registry.Instruction{write}, step: &step}
 	return compiled.buildOperation(KindWrite, step.Slots[0].First, append(compiled.hashClientKeys(), collectionOwners...))
 }
@@ -202,7 +208,7 @@ func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {
 }
 
 func (x *executor) applySlotMigrationStep(step *SlotMigrationStep) {
-	if !x.executeProgram() {
+	if !x.executeStepRows() {
 		return
 	}
 	for slot := range step.Slots.IterateSlots() {

@@ -37,6 +37,8 @@ func (p *program) validateStandalone(i *registry.Instruction) error {
 		return fmt.Errorf("opcode %d is inside a transaction", i.Opcode)
 	case i.Opcode == registry.OpcodeResolve && p.tokenKey == nil:
 		return fmt.Errorf("opcode %d has no token", i.Opcode)
+	case p.hasDeltas() && i.Options == registry.OptionAmount: // executeStepRows validates the rows.
+		return nil
 	case i.Opcode == registry.OpcodeWriteRows && uint64(i.Amount) > uint64(RowModeDeleteEqual):
 		return fmt.Errorf("row write has the unknown mode %d", i.Amount)
 	}

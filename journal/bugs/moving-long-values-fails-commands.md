@@ -1,6 +1,6 @@
 # Moving a slot whose long values keep changing fails commands
 
-**Found by** a model that tested the core. The second release has it too. It is **open**.
+**Found by** a model that tested the core. The second release has it too.
 
 **Symptom.** One slot has 300 values of 100 kB, which get 100 one-byte `APPEND`s a second. Its move pauses it for 4 to 6 s, with no fault. Commands on it, and on the other slots of its batch, get `-NOQUORUM` or `-UNKNOWN`.
 
@@ -15,9 +15,15 @@
 
 It was not kept. Commands still failed, although the links had no bandwidth limit, and it only raises the rate of changes that causes the bug. The small window also leaves the destination's links to its clients during every move.
 
-Two designs were not built:
+Fencing only after a short pass was not built. A move of such a slot would never end, nor would the `reconfigure` that needs it.
 
-- Fencing only after a short pass. A move of such a slot would never end, nor would the `reconfigure` that needs it.
-- Sending only the changed bytes of a row. That removes the cause for `APPEND` and `EXPIRE`, but needs a new kind of step in the log, and a mistake in it corrupts values. The bug loses no data.
+**Fix.** From cluster version 2 on, a later pass sends a changed record or page as a delta from the previous pass's, if that halves it. The window counts the bytes that are sent, and a step expands to at most about 512 KiB.
+A delta has the hash of its result, so a wrong base cannot corrupt a value: the step has no effect, and the attempt continues with whole rows.
+The base of a record is only its value, since the destination may encode the rest anew.
 
-**Test.** `nodesim.TestMovingSlotWithChangingLongValuesFailsNoCommand` is the expected failure.
+With round trips of 400 ms in the node simulator, the fenced pass over 12 MB of changed strings took 0.4 s instead of 4.7, and that over changed pages 0.8 s instead of 4.9. No command failed, against about 100.
+
+**Cost.** The source encodes each changed row, and the destination's replicas read its earlier copy, from disk if it has left the cache.
+
+**Tests.** `nodesim.TestMovingSlotWithChangingLongValuesFailsNoCommand`, `TestMovingSlotWithChangingPagesFailsNoCommand`, `migration.TestLaterPassSendsOnlyChangedBytes`,
+`TestRule12DeltaOfAnotherBaseIsReplacedByTheWholeRow` and `rowformat.TestDeltaRestoresValueAndGrowsOnlyWithItsChanges`.

@@ -46,14 +46,16 @@ func SelectBatch(rows rowformat.RowScanner, departing slotmap.Table, slotLimit i
 type Writer struct {
 	submit       func(operation command.Operation, done func(reply []byte))
 	last         command.SlotMigrationStep
-	unsent       command.RowBatch
+	unsent       command.StepBatch
 	pending      []pendingStep
 	pendingBytes int
+	// hasDeltaMismatch is set once the partition has lacked the base of a delta. All rows are then sent whole.
+	hasDeltaMismatch bool
 }
 
 type pendingStep struct {
 	step  command.SlotMigrationStep
-	rows  command.RowBatch
+	rows  command.StepBatch
 	reply chan []byte
 }
 
@@ -84,8 +86,11 @@ func (w *Writer) WriteDifference(ctx context.Context, older, newer rowformat.Row
 
 func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.RowScanner, isSelected func(rowformat.Row) bool) error {
 	for _, run := range w.last.Slots {
-		for row := range iterateDifference(iterateRows(older, run), iterateRows(newer, run)) {
-			if isSelected(row) && w.unsent.AddRow(row.Clone()) {
+		for row, previous := range iterateDifference(iterateRows(older, run), iterateRows(newer, run)) {
+			if w.hasDeltaMismatch {
+				previous = nil
+			}
+			if isSelected(row) && w.unsent.AddRow(row.Clone(), previous) {
 				if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 					return err
 				}
@@ -98,7 +103,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.R
 // WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
 func (w *Writer) WriteRows(ctx context.Context, rows []rowformat.Row) error {
 	for _, row := range rows {
-		if w.unsent.AddRow(row) {
+		if w.unsent.AddRow(row, nil) {
 			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 				return err
 			}
@@ -109,7 +114,7 @@ func (w *Writer) WriteRows(ctx context.Context, rows []rowformat.Row) error {
 
 // Flush returns once all rows have taken effect.
 func (w *Writer) Flush(ctx context.Context) error {
-	if len(w.unsent.Rows) == 0 {
+	if w.unsent.IsEmpty() {
 		return w.waitForSteps(ctx, 0)
 	}
 	return w.Finish(ctx, command.SlotOpen)
@@ -125,8 +130,8 @@ func (w *Writer) Finish(ctx context.Context, result command.SlotState) error {
 
 func (w *Writer) sendRows(ctx context.Context, result command.SlotState) error {
 	w.last.Sequence, w.last.Result = w.last.Sequence+1, result
-	w.pending, w.pendingBytes = append(w.pending, pendingStep{step: w.last, rows: w.unsent}), w.pendingBytes+w.unsent.ByteCount
-	w.unsent = command.RowBatch{}
+	w.pending, w.pendingBytes = append(w.pending, pendingStep{step: w.last, rows: w.unsent}), w.pendingBytes+w.unsent.GetSentBytes()
+	w.unsent = command.StepBatch{}
 	w.sendStep(&w.pending[len(w.pending)-1])
 	return w.waitForSteps(ctx, maxPendingSteps)
 }
@@ -134,7 +139,7 @@ func (w *Writer) sendRows(ctx context.Context, result command.SlotState) error {
 func (w *Writer) sendStep(p *pendingStep) {
 	reply := make(chan []byte, 1)
 	p.reply = reply
-	w.submit(command.CompileSlotMigrationStep(p.step, p.rows.Rows), func(received []byte) { reply <- bytes.Clone(received) })
+	w.submit(p.rows.CompileStep(p.step, !w.hasDeltaMismatch), func(received []byte) { reply <- bytes.Clone(received) })
 }
 
 func (p *pendingStep) waitForReply(ctx context.Context) (string, error) {
@@ -154,12 +159,13 @@ func (w *Writer) waitForSteps(ctx context.Context, stepLimit int) error {
 		case err != nil:
 			return err
 		case reply == command.ReplyStepApplied:
-			w.pendingBytes -= w.pending[0].rows.ByteCount
+			w.pendingBytes -= w.pending[0].rows.GetSentBytes()
 			w.pending, resendCount = w.pending[1:], 0
 		case resendCount == maxResendCount:
 			return fmt.Errorf("step %d was answered with %q", w.pending[0].step.Sequence, reply)
 		default:
 			resendCount++
+			w.hasDeltaMismatch = w.hasDeltaMismatch || reply == command.ReplyDeltaMismatch
 			for index := range w.pending {
 				w.sendStep(&w.pending[index])
 			}
@@ -177,16 +183,16 @@ func iterateRows(scanner rowformat.RowScanner, run slotmap.Run) iter.Seq[rowform
 	}
 }
 
-// iterateDifference yields each row of newer that older lacks or has with another value, and each row that
+// iterateDifference yields each row of newer that older lacks or has with another value, with that value or nil, and each row that
 // only older has, without its value.
-func iterateDifference(older, newer iter.Seq[rowformat.Row]) iter.Seq[rowformat.Row] {
-	return func(yield func(rowformat.Row) bool) {
+func iterateDifference(older, newer iter.Seq[rowformat.Row]) iter.Seq2[rowformat.Row, []byte] {
+	return func(yield func(rowformat.Row, []byte) bool) {
 		getOld, stop := iter.Pull(older)
 		defer stop()
 		old, hasOld := getOld()
 		yieldDeletions := func(limit []byte) bool {
 			for ; hasOld && (limit == nil || bytes.Compare(old.StorageKey, limit) < 0); old, hasOld = getOld() {
-				if !yield(rowformat.Row{StorageKey: old.StorageKey}) {
+				if !yield(rowformat.Row{StorageKey: old.StorageKey}, nil) {
 					return false
 				}
 			}
@@ -196,12 +202,12 @@ func iterateDifference(older, newer iter.Seq[rowformat.Row]) iter.Seq[rowformat.
 			if !yieldDeletions(row.StorageKey) {
 				return
 			}
-			isUnchanged := false
 			if hasOld && bytes.Equal(old.StorageKey, row.StorageKey) {
-				isUnchanged = bytes.Equal(old.Value, row.Value)
+				if !bytes.Equal(old.Value, row.Value) && !yield(row, old.Value) {
+					return
+				}
 				old, hasOld = getOld()
-			}
-			if !isUnchanged && !yield(row) {
+			} else if !yield(row, nil) {
 				return
 			}
 		}

@@ -15,7 +15,6 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -136,11 +135,8 @@ func runMoveOfChangingKeys(t *testing.T, creationReply string, buildCreation fun
 				failures = append(failures, reply)
 			}
 		})
-		knownissue.ExpectFailure(t, func() error {
-			if len(failures) > 0 {
-				return fmt.Errorf("%d changes failed, the first with %q", len(failures), failures[0])
-			}
-			return nil
-		})
+		if len(failures) > 0 {
+			t.Errorf("%d changes failed, the first with %q", len(failures), failures[0])
+		}
 	})
 }
