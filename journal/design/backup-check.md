@@ -17,7 +17,7 @@ The promise of a salvage is parsed from its output. The loss of a partition is d
 | Rule X25, the logged inputs | Seeds 1 and 2 of the first three fail |
 | The time before suspended writes | Seed 3 of the first eight fails |
 
-It found that the first version of rule X25 logged no void attempt.
+It found that the first version of rule X25 logged no void attempt. Of 32 seeds of the final version, one found that [a write can be dated before its request](../bugs/write-is-dated-before-its-request.md).
 
 ## Limits
 
