@@ -68,6 +68,8 @@ type Operation struct {
 	CostClass CostClass
 	// IsPipelined is set by the router if the partition has yet to answer an earlier operation of the session.
 	IsPipelined bool
+	// IsDetoured is set by the router that sends the operation to another site, and so measures its latency for the status page.
+	IsDetoured bool
 	// Keys are distinct and ascending, and include tokens and watched and checked keys.
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
@@ -94,7 +96,7 @@ func SerializeOperation(c *codec.Coder, operation *Operation) {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
 	isPiece, hasWatch := operation.Participation != nil, operation.Watch != 0
-	if codec.Flags(c, &operation.HasScript, &isPiece, &hasWatch, &operation.IsPipelined); hasWatch {
+	if codec.Flags(c, &operation.HasScript, &isPiece, &hasWatch, &operation.IsPipelined, &operation.IsDetoured); hasWatch {
 		codec.Unsigned(c, &operation.Watch)
 	}
 	if isPiece {

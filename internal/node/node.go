@@ -141,7 +141,10 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		return err
 	}
 	n.setUpClockChecker(cluster)
-	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor, ReadListing: n.readListing})
+	n.router = router.New(router.Options{
+		Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor, ReadListing: n.readListing,
+		RecordDetour: n.metrics.Partitions.Totals.RecordDetour,
+	})
 	n.feeds = feedsource.New(feedsource.Dependencies{
 		Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls, IsDraining: n.isDraining,
 		GetSlotOwners: func(ctx context.Context) (slotowner.Owners, error) { return n.slotOwners.GetSlotOwners(ctx) },

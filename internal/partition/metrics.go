@@ -131,14 +131,18 @@ func (p *Partition) sampleKeys(sample keySample) {
 }
 
 // recordExecution runs on the loop for each executed operation.
-func (p *Partition) recordExecution(isWrite, hasConflict bool, attemptCount int, latency time.Duration) {
+func (p *Partition) recordExecution(isWrite, hasConflict, isDetoured bool, attemptCount int, latency time.Duration) {
 	class := telemetry.ClassRead
 	if isWrite && hasConflict {
 		class = telemetry.ClassContendedWrite
 	} else if isWrite {
 		class = telemetry.ClassWrite
 	}
-	p.observer.recorder.RecordAnswer(class, attemptCount, latency)
+	if isDetoured {
+		p.observer.recorder.RecordDetouredAnswer(class, attemptCount, latency)
+	} else {
+		p.observer.recorder.RecordAnswer(class, attemptCount, latency)
+	}
 }
 
 // publishMetrics runs on the loop once each maintenanceInterval, after publishStatus.

@@ -40,9 +40,9 @@ func TestHooksCountClassesAndKeys(t *testing.T) {
 			p.sampleKeys(p.recordStart(&operation))
 		}
 	}
-	p.recordExecution(false, true, 1, time.Millisecond)
-	p.recordExecution(true, false, 1, 2*time.Millisecond)
-	p.recordExecution(true, true, 1, 4*time.Millisecond)
+	p.recordExecution(false, true, false, 1, time.Millisecond)
+	p.recordExecution(true, false, false, 1, 2*time.Millisecond)
+	p.recordExecution(true, true, false, 1, 4*time.Millisecond)
 	totals := p.options.Metrics.Totals
 	p.observer.recorder.Publish(totals)
 	counts := totals.GetCounts()
@@ -95,7 +95,7 @@ func BenchmarkHooks(b *testing.B) {
 			for index := uint(0); b.Loop(); index++ {
 				operation := &operations[index%variantCount]
 				p.sampleKeys(p.recordStart(operation))
-				p.recordExecution(operation.Kind == command.KindWrite, false, 1, latencies[index%variantCount])
+				p.recordExecution(operation.Kind == command.KindWrite, false, false, 1, latencies[index%variantCount])
 				if remainingCount--; remainingCount < 0 {
 					remainingCount = operationsPerSecond / int(time.Second/maintenanceInterval)
 					p.observer.recorder.Publish(p.options.Metrics.Totals)

@@ -145,7 +145,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	if operation.Kind == command.KindPartitionRead {
 		started.done = p.interceptLongScan(*submitted)
 	}
-	started.localCost, started.costClass = submitted.getLocalCost(), operation.CostClass
+	started.localCost, started.costClass, started.isDetoured = submitted.getLocalCost(), operation.CostClass, operation.IsDetoured
 	p.admission.localCost += started.localCost
 	started.sample = p.recordStart(operation)
 	request := replica.Request{
@@ -184,6 +184,7 @@ type startedOperation struct {
 	localCost   int
 	charge      dryRunCharge
 	isWrite     bool
+	isDetoured  bool
 	costClass   command.CostClass
 	sample      keySample
 	// finish is bound once, and reused with the startedOperation.
@@ -214,7 +215,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 	} else {
 		p.admission.finishRequest(started.cost)
 		p.sampleKeys(started.sample)
-		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
+		p.recordExecution(started.isWrite, result.HasConflict, started.isDetoured, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
 		reply := router.NewExecutedReply(result.Reply)
 		if started.costClass != 0 {
 			// The store rewrites values, and the links carry the reply, after the execution.

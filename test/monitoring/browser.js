@@ -160,6 +160,12 @@ const checks = {
   async "unreachable-site"() {
     await waitForSiteState("site1", "no answer here");
     await waitForText('#sites tr:has-text("site1") .nodes', "? of 1");
+    await waitForCount("#map line.stroked", 1);
+    await page.waitForFunction(() => {
+      const ends = [0, 1].map((site) => document.querySelector(`#map [data-site="${site}"] circle`)).map((circle) => `${circle?.getAttribute("cx")},${circle?.getAttribute("cy")}`);
+      const lines = [...document.querySelectorAll("#map line.stroked")];
+      return lines.length > 0 && !lines.some((line) => [1, 2].every((end) => ends.includes(`${line.getAttribute(`x${end}`)},${line.getAttribute(`y${end}`)}`)));
+    });
   },
   async isolated() {
     await waitForVerdict("bad", "Writes are refused here: this node is isolated");

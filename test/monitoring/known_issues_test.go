@@ -13,7 +13,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/admin/statuspage"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -27,10 +26,6 @@ func (c *secureCluster) checkOverviews(t *testing.T, check func(*statuspage.Over
 		err = check(&overview)
 	}
 	return err
-}
-
-func (c *secureCluster) expectWrongOverview(t *testing.T, check func(*statuspage.Overview) error) {
-	knownissue.ExpectIntermittentFailure(t, func() error { return c.checkOverviews(t, check) })
 }
 
 func checkKeyIsNotWritten(name string) func(*statuspage.Overview) error {
@@ -66,12 +61,12 @@ func TestOverviewIsTrueDuringFaults(t *testing.T) {
 		defer c.ApplyFault("loss", "0", "site0")
 		c.ApplyFault("kill", "site0")
 		c.ApplyFault("start", "site0")
-		c.expectWrongOverview(t, func(overview *statuspage.Overview) error {
+		testutil.RequireNoError(t, c.checkOverviews(t, func(overview *statuspage.Overview) error {
 			if floor := overview.Sites[0].Floor; floor > 1.5*float64(roundTrip.Milliseconds()) {
 				return fmt.Errorf("the floor is %.0f ms, expected about %v", floor, roundTrip)
 			}
 			return nil
-		})
+		}))
 	})
 	c.ApplyFault("kill", "site1", "site2")
 	t.Run("refused writes", func(t *testing.T) {

@@ -67,6 +67,22 @@ func (b *Baseline) GetRoundTrips(siteCount int) [][]float64 {
 	return matrix
 }
 
+// MergeBaselines returns the lower entry of each link, since a node that has started during packet loss has seen no normal
+// round trip. It ignores other unless that has the size of own, and modifies neither.
+func MergeBaselines(own, other [][]float64) [][]float64 {
+	if !slices.EqualFunc(own, other, func(ownRow, otherRow []float64) bool { return len(ownRow) == len(otherRow) }) {
+		return own
+	}
+	merged := slices.Clone(own)
+	for from, row := range own {
+		merged[from] = make([]float64, len(row))
+		for to, roundTrip := range row {
+			merged[from][to] = selectLowerDelay(roundTrip, other[from][to])
+		}
+	}
+	return merged
+}
+
 // Link is a cut or degraded link between two running sites.
 type Link struct {
 	Sites [2]string `json:"sites"`

@@ -24,7 +24,9 @@ func (r *Reporter) ListRoutes() []admin.Route {
 
 // BuildReport returns this node's part of an overview.
 func (r *Reporter) BuildReport(context.Context, struct{}) (statuspage.Report, error) {
-	return statuspage.Report{NodeReport: r.DescribeNode(), Activity: r.window.GetActivity(), HotKeys: r.totals.HotKeys.GetHottest(statuspage.HotKeyLimit)}, nil
+	return statuspage.Report{
+		NodeReport: r.DescribeNode(), Activity: r.window.GetActivity(), HotKeys: r.totals.HotKeys.GetHottest(statuspage.HotKeyLimit), Baseline: r.getDelays().Baseline,
+	}, nil
 }
 
 func (r *Reporter) assessCluster(ctx context.Context, _ struct{}) (health.Cluster, error) {
@@ -36,7 +38,7 @@ func (r *Reporter) getOverview(ctx context.Context, _ struct{}) (statuspage.Over
 	v := r.node.GetView()
 	own, input := v.Cluster.Nodes[v.Self], r.buildInput(v, v.Placement.GetPartitionIDs())
 	overview := statuspage.Overview{
-		Cluster: v.Cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: input.Delays.RoundTrips, BaselineRoundTrips: input.Delays.Baseline,
+		Cluster: v.Cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: input.Delays.RoundTrips,
 		Summary: r.poller.GetSummary(ctx, input), HidesKeys: !admin.MaySeeKeys(ctx),
 	}
 	if overview.HidesKeys {

@@ -19,8 +19,6 @@ type Overview struct {
 	Site    string `json:"site"`
 	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64 `json:"rtt_ms"`
-	// BaselineRoundTrips is health.Delays.Baseline.
-	BaselineRoundTrips [][]float64 `json:"baseline_rtt_ms"`
 	// HidesKeys means that HotKeys is empty, because the user may not see every key.
 	HidesKeys bool `json:"hides_keys"`
 	Summary
@@ -32,13 +30,15 @@ type Summary struct {
 	Sites      []Site             `json:"sites"`
 	Partitions []health.Partition `json:"partitions"`
 	HotKeys    []telemetry.HotKey `json:"hot_keys"`
+	// BaselineRoundTrips has the lowest baseline of each link that a node has reported.
+	BaselineRoundTrips [][]float64 `json:"baseline_rtt_ms"`
 	// PolledNodeCount is the number of nodes in the last round, which the rates are extrapolated from.
 	PolledNodeCount int `json:"polled_node_count"`
 	// UnpolledNodeCount is the number of nodes that no recent round has called.
 	UnpolledNodeCount int `json:"unpolled_node_count"`
 }
 
-// Site describes the recent operations at one site's replicas. Rates are per second.
+// Site describes the recent operations of one site's clients. Rates are per second.
 type Site struct {
 	health.Site
 	// Latencies is indexed by anyWriteClass or the name of a telemetry.Class.
@@ -70,6 +70,7 @@ func summarizeResults(input health.Input, results map[string]pollResult, round i
 			if result.round == round {
 				latest = append(latest, result)
 			}
+			input.Delays.Baseline = health.MergeBaselines(input.Delays.Baseline, result.Baseline)
 			hotKeys = append(hotKeys, result.HotKeys...)
 			input.Observations[node] = health.Observation{NodeReport: result.NodeReport, Round: result.round, HasFailed: result.err != nil}
 		}
@@ -86,7 +87,7 @@ func summarizeResults(input health.Input, results map[string]pollResult, round i
 	if refusalRate > 0 {
 		input.RefusalShare = refusalRate / (refusalRate + answerRate)
 	}
-	summary.Health = health.AssessCluster(input)
+	summary.Health, summary.BaselineRoundTrips = health.AssessCluster(input), input.Delays.Baseline
 	summary.Partitions, summary.HotKeys = summary.Health.Partitions, telemetry.SelectHottest(hotKeys, shownKeyCount)
 	for index, site := range summary.Health.Sites {
 		summary.Sites = append(summary.Sites, activities[index].summarizeSite(site))

@@ -30,6 +30,8 @@ type Report struct {
 	health.NodeReport
 	Activity telemetry.Activity `json:"activity"`
 	HotKeys  []telemetry.HotKey `json:"hot_keys"`
+	// Baseline is the node's own health.Delays.Baseline. Release 05be01f4 sends none.
+	Baseline [][]float64 `json:"baseline_rtt_ms,omitempty"`
 }
 
 // Poller collects the nodes' reports on demand, and makes no call while no page is open. It is safe for
@@ -102,6 +104,9 @@ func (p *Poller) runRound(ctx context.Context, layout health.Layout, callsPerSit
 			callContext, cancel := context.WithTimeout(ctx, reportTimeout)
 			defer cancel()
 			report, err := p.FetchReport(callContext, node)
+			if err != nil {
+				report.Baseline = p.results[node].Baseline // The loss that it corrects also fails calls.
+			}
 			fetched[index] = pollResult{report, p.round, err}
 			return nil
 		})

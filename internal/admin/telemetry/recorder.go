@@ -34,13 +34,29 @@ type Counts struct {
 	// FirstWrites took effect as their first proposal. OneTripWrites also took less than 1.5 floors.
 	FirstWrites, RetriedWrites, OneTripWrites uint64
 	StaleReads                                uint64
+	// InboundDetours and InboundOneTripWrites are the parts of Milliseconds and OneTripWrites that another site has sent.
+	// OutboundDetours has the latencies of the operations that this node has sent to another site.
+	InboundDetours, OutboundDetours [ClassCount]Histogram
+	InboundOneTripWrites            uint64
 }
+
+// getClientLatencies returns the latencies of a class, with each detoured operation at the site of its client.
+func (c *Counts) getClientLatencies(class Class) *Histogram {
+	latencies := c.Milliseconds[class]
+	latencies.SubtractHistogram(&c.InboundDetours[class])
+	latencies.AddHistogram(&c.OutboundDetours[class])
+	return &latencies
+}
+
+func (c *Counts) getClientOneTripWrites() uint64 { return c.OneTripWrites - c.InboundOneTripWrites }
 
 func (c *Counts) addCounts(other *Counts) {
 	for class := range ClassCount {
 		c.Milliseconds[class].AddHistogram(&other.Milliseconds[class])
 		c.Floors[class].AddHistogram(&other.Floors[class])
+		c.InboundDetours[class].AddHistogram(&other.InboundDetours[class])
 	}
+	c.InboundOneTripWrites += other.InboundOneTripWrites
 	c.FirstWrites += other.FirstWrites
 	c.RetriedWrites += other.RetriedWrites
 	c.OneTripWrites += other.OneTripWrites
@@ -62,6 +78,17 @@ func (t *Totals) GetCounts() *Counts {
 	defer t.mutex.Unlock()
 	*counts = t.counts
 	return counts
+}
+
+// RecordDetour counts an executed operation that this node has sent to another site. The reply does not say whether a write was contended.
+func (t *Totals) RecordDetour(isWrite bool, latency time.Duration) {
+	class := ClassRead
+	if isWrite {
+		class = ClassWrite
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.counts.OutboundDetours[class].AddValue(ConvertToMilliseconds(latency))
 }
 
 // Recorder counts the operations of one event loop. Its zero value is ready for use.
@@ -97,6 +124,14 @@ func (r *Recorder) RecordAnswer(class Class, attemptCount int, latency time.Dura
 			r.counts.OneTripWrites++
 		}
 	}
+}
+
+// RecordDetouredAnswer is RecordAnswer for an operation that another site has sent, and counts with Totals.RecordDetour.
+func (r *Recorder) RecordDetouredAnswer(class Class, attemptCount int, latency time.Duration) {
+	earlierCount := r.counts.OneTripWrites
+	r.RecordAnswer(class, attemptCount, latency)
+	r.counts.InboundOneTripWrites += r.counts.OneTripWrites - earlierCount
+	r.counts.InboundDetours[class].AddValue(ConvertToMilliseconds(latency))
 }
 
 // RecordStaleRead counts a read that was answered from the local state at once.

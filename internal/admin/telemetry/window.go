@@ -8,7 +8,7 @@ import (
 // maxWindowPoints bounds the points of a Window. A further one replaces the oldest.
 const maxWindowPoints = 6
 
-// Activity describes the operations of a recent period.
+// Activity describes the operations of a recent period. A detoured one counts at its client's node, and any other at its replica.
 type Activity struct {
 	Seconds float64 `json:"seconds"`
 	// Milliseconds holds the latencies of each class.
@@ -46,11 +46,12 @@ func (w *Window) GetActivity() Activity {
 	oldest, newest := w.points[0], w.points[len(w.points)-1]
 	activity := Activity{
 		Seconds:       newest.time.Sub(oldest.time).Seconds(),
-		OneTripWrites: newest.counts.OneTripWrites - oldest.counts.OneTripWrites,
+		OneTripWrites: newest.counts.getClientOneTripWrites() - oldest.counts.getClientOneTripWrites(),
 		Refusals:      newest.refusalCount - oldest.refusalCount,
 	}
-	for class, histogram := range &newest.counts.Milliseconds {
-		histogram.SubtractHistogram(&oldest.counts.Milliseconds[class])
+	for class := range ClassCount {
+		histogram := newest.counts.getClientLatencies(class)
+		histogram.SubtractHistogram(oldest.counts.getClientLatencies(class))
 		activity.Milliseconds[class] = histogram.GetBuckets()
 	}
 	return activity

@@ -35,6 +35,7 @@ type core struct {
 
 	placement        *placement.Map
 	newLocalCallback func(pending *request) func(Reply)
+	recordDetour     func(isWrite bool, latency time.Duration)
 
 	routing
 	slotRouting
@@ -83,6 +84,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 			self: options.Self, getRoundTrip: getRoundTrip, connect: connect, partitionDemands: map[placement.PartitionID]demand{},
 		},
 		newLocalCallback: newLocalCallback,
+		recordDetour:     options.RecordDetour,
 		maxHeldBytes:     computeMaxHeldBytes(),
 		throttles:        map[placement.PartitionID]*throttle{},
 		keyCounts:        map[placement.PartitionID]int64{},

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
@@ -184,6 +185,7 @@ func (c *core) dispatchRequest(r *request) {
 	r.state, r.dispatchTime = stateOutstanding, c.now
 	if !f.isForwarded {
 		r.operation.IsPipelined = f.outstandingCount > 0
+		r.operation.IsDetoured = f.route.isRemote() && version.GetActive() >= 2
 	}
 	f.outstandingCount++
 	f.outstandingBytes += len(r.operation.Payload)
@@ -260,6 +262,9 @@ func (c *core) receiveReply(r *request, reply Reply) {
 		if reply = r.getRouteRefusal(); r.wasReturned() {
 			reply = r.getReturnRefusal()
 		}
+	}
+	if r.operation.IsDetoured && r.requester.link == nil && reply.Outcome == replica.OutcomeExecuted && r.operation.Kind != command.KindStaleRead && c.recordDetour != nil {
+		c.recordDetour(r.isWrite(), c.now-r.submitTime)
 	}
 	c.adjustCredits(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {

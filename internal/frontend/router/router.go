@@ -62,6 +62,8 @@ type Options struct {
 	Locals    map[placement.PartitionID]Local
 	// ReadListing answers a KEYS or DBSIZE from a cut. It never blocks, and calls done once, by the operation's deadline.
 	ReadListing func(operation command.Operation, done func(reply []byte))
+	// RecordDetour receives each executed operation that this node sent to another site. It may be nil, and runs with the router's lock held.
+	RecordDetour func(isWrite bool, latency time.Duration)
 }
 
 // Router implements server.Backend. It drives a core, which has no I/O, and performs the core's

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -38,6 +37,11 @@ func TestOverviewShowsLatencyOfClientsAfterNodeFailure(t *testing.T) {
 		p.Sites[0][1].Kill()
 		time.Sleep(settlingDuration)
 		p.waitForReply(m, "OK", "SET", key, 1)
-		knownissue.ExpectFailure(t, func() error { return p.checkShownWriteLatency(m, key) })
+		testutil.RequireNoError(t, p.checkShownWriteLatency(m, key))
+		for index, site := range p.getHealthReports(m).overview.Sites {
+			if writeRate := site.Latencies["any_write"].Rate; (writeRate > 0) != (index == 0) || site.OneTripRate > 0 {
+				t.Errorf("site %d has %.1f writes a second, %.1f of them in one round trip; expected writes only at site 0, and none in one", index, writeRate, site.OneTripRate)
+			}
+		}
 	})
 }

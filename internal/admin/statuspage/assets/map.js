@@ -70,19 +70,36 @@ function createMessage(from, to, startMs, endMs, totalMs, colour) {
 }
 
 /**
+ * Returns the sites that a message visits: its two ends, and between them the fastest relay if their link is cut.
+ * @type {(from: number, to: number, roundTrips: number[][]) => number[]}
+ */
+function findRoute(from, to, roundTrips) {
+  if (roundTrips[from][to] > 0) return [from, to];
+  /** @type {(relay: number) => number} */
+  const getLength = (relay) => roundTrips[from][relay] + roundTrips[relay][to];
+  const relays = [...roundTrips.keys()].filter((relay) => roundTrips[from][relay] > 0 && roundTrips[relay][to] > 0);
+  return relays.length > 0 ? [from, relays.sort((first, second) => getLength(first) - getLength(second))[0], to] : [];
+}
+
+/**
  * Returns the lines that a write needs, and its moving messages.
  * @param {Spread} spread
  * @param {Point[]} points
+ * @param {number[][]} roundTrips
  * @returns {SVGElement[]}
  */
-function createWritePaths(spread, points) {
+function createWritePaths(spread, points, roundTrips) {
   /** @type {SVGElement[]} */ const lines = [];
   /** @type {SVGElement[]} */ const messages = [];
   /** @type {(from: number, to: number, startMs: number, endMs: number, colour: string, style?: string) => void} */
   const addPath = (from, to, startMs, endMs, colour, style = "") => {
     if (from === to) return;
-    lines.push(createLine(points[from].x, points[from].y, points[to].x, points[to].y, `stroked ${colour} ${style}`));
-    messages.push(createMessage(points[from], points[to], startMs, endMs, Math.max(spread.answer_ms, 0.001), colour));
+    const route = findRoute(from, to, roundTrips).map((site) => points[site]);
+    const hopMs = (endMs - startMs) / (route.length - 1);
+    route.slice(1).forEach((end, hop) => {
+      lines.push(createLine(route[hop].x, route[hop].y, end.x, end.y, `stroked ${colour} ${style}`));
+      messages.push(createMessage(route[hop], end, startMs + hop * hopMs, startMs + (hop + 1) * hopMs, Math.max(spread.answer_ms, 0.001), colour));
+    });
   };
   /** @type {(site: number) => number} */
   const getArrival = (site) => spread.steps.find((step) => step.site === site)?.arrival_ms ?? 0;
@@ -132,5 +149,5 @@ export function renderMap(overview, client, spread) {
     const background = createSvg("rect", { x: x - 27, y: y - 10, width: 54, height: 20, rx: 10, class: "badge" });
     return roundTrip > 0 ? [background, createLabel(x, y, "middle", `${formatNumber(roundTrip)} ms`)] : [];
   });
-  renderChildren("map", ...[links, spread ? createWritePaths(spread, points) : [], delays, sites].map((layer) => createSvg("g", {}, ...layer)));
+  renderChildren("map", ...[links, spread ? createWritePaths(spread, points, overview.rtt_ms) : [], delays, sites].map((layer) => createSvg("g", {}, ...layer)));
 }
