@@ -67,7 +67,7 @@ func TestRule12DeltaOfAnotherBaseIsReplacedByTheWholeRow(t *testing.T) {
 	measureSecondPass(t, func(destination *testPartition) {
 		for storageKey, value := range destination.Rows {
 			if storageKey[0] == rowformat.RowRecord && strings.HasSuffix(storageKey, "log7") {
-				destination.Rows[storageKey] = []byte(strings.Replace(string(value), "vvvv", "wwww", 1))
+				destination.Rows[storageKey] = []byte(strings.ReplaceAll(string(value), "vvvv", "wwww"))
 			}
 		}
 	})
