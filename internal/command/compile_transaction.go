@@ -146,13 +146,19 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	}
 	for firstKey := range compiled.iterateKeys() {
 		operation, err := compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
-		operation.IsPublication = operation.IsMultiSlot && compiled.added.channels.areKeys
+		operation.IsPublication = operation.IsMultiSlot && len(watches) == 0 && t.hasOnlyChannelKeys()
 		return operation, err
 	}
 	if slices.ContainsFunc(t.specs, isScriptCommand) {
 		return compiled.buildKeylessOperation(KindWrite), nil
 	}
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
+}
+
+// hasOnlyChannelKeys reports whether the keys of the commands are all channels. That of an SPUBLISH is a key before finishChannels.
+func (t *Transaction) hasOnlyChannelKeys() bool {
+	return t.program.added.channels.areKeys ||
+		!slices.ContainsFunc(t.specs, func(spec *registry.Spec) bool { return spec.Traits&registry.TraitPublishes == 0 })
 }
 
 // addInstruction appends one instruction for a queued command.

@@ -12,7 +12,10 @@ The simulator agrees: with 0.1 ms between the nodes of a site it refuses none, a
 **Fix.** A connection has a window for such transactions that stays below the replica's: 24, plus three quarters of those that were answered within about its lowest latency and 100 ms.
 The excess waits in the connection. A fixed limit of 32 would have allowed only about 200 a second. With all of the answered ones, one or two of 3,000 were refused at a round trip of 600 ms.
 
+A model that reviewed the fix found that it missed `SPUBLISH`, whose channel is a key from the start: about 2,500 of 3,000 were still refused. It now counts too.
+On starved processors the same reviewer saw 1% to 6% refused with `PUBLISH`.
+
 **Cost.** A burst of them starts slowly: in the simulator 3,000 take 2 s at a round trip of 150 ms, and the commands behind it on its connection wait with it. That includes channels that are idle, or in one partition. Channels with one hash tag are not affected.
 Several connections on the same channels still share the capacity of a hot key, and their excess is refused.
 
-**Tests.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError` and `TestPipelineOfPublicationsOnLongLinksGetsNoError`.
+**Tests.** `nodesim.TestPipelineOfPublicationsInTwoPartitionsGetsNoError`, `TestPipelineOfShardPublicationsInTwoPartitionsGetsNoError` and `TestPipelineOfPublicationsOnLongLinksGetsNoError`.
