@@ -49,23 +49,27 @@ A model that reviewed this fix found that it missed a script that calls `TOKEN`.
 
 The first argument left finitely many further refusals open, and closing the connection. This one covers both. It holds for any state that the cluster keeps, replicated or not.
 
-Take a library that resends its whole pipeline when its connection ends, and nodes that cannot see where a pipeline ends. Once W1 has been refused, the cluster is healthy and idle. These cannot all hold:
+Take a library that resends its whole pipeline when its connection ends, and nodes that cannot see where a pipeline ends. Once W1 has been refused, the cluster is healthy and idle. A write with a token runs at most once, so W2 cannot run again behind W1. These cannot all hold:
 
-1. **Progress.** A caller that repeats a write with its token eventually gets it committed, also if that token was refused before. It may use any connection, and a new one for each attempt.
+1. **Progress.** A caller that repeats a write with its token eventually gets its successful reply, also if that token was refused before. It may use any connection, and a new one for each attempt.
 2. **No induced repeat.** Without a lost connection or a failed node, no write runs twice.
 3. **Order.** No pipeline gets success for W1 and a later write of its key while W1 took effect last.
 
 Connection C carries an `INCR` without a token, which commits, then W1, which is refused, and then W2, W2, and so on. The network delays each until the one before is answered.
 
 - *The node cannot close C.* C may carry one unfinished pipeline, whose resend would repeat the `INCR`, against 2.
-- *So some W2 commits.* C may instead be the only connection of a pool, whose second caller repeats W2, so 1 applies. Let the pipeline end with that W2, and let the network lose its reply and C.
+- *So some W2 commits.* C may instead be the only connection of a pool, whose second caller repeats W2, so 1 applies. Let the network lose that reply and C. The nodes have not seen how many more W2 the pipeline has.
 - *The library resends the pipeline.* Whenever W1 is refused, let the network lose that connection before it delivers a W2. The nodes then receive what they would from a caller that repeats
   the `INCR` and W1 on a new connection each time. By 1, some W1 commits.
-- *That connection survives.* Its last W2 is a repeat of a committed write, and by 1 gets its recorded reply. The program has two successes, and W1 took effect last, against 3.
+- *That connection survives.* By the first two steps, one of its W2 gets the recorded reply, if the pipeline has enough of them. The program has two successes, and W1 took effect last, against 3.
 
 If W1 has no token, it need not even be refused. It commits on C before W2 does, and [again in the resend](guard-on-another-connection.md#why-no-server-can-fix-the-rest), where W2 only repeats its reply.
 
 The proof needs one lost connection for each further refusal. So it does not exclude a fix for a bounded number of resends, such as the one of the expected failure.
+
+It also needs a pipeline that has one token many times, as a model that reviewed it found. Programs give each write its own token. For those the proof does not exclude this design, which is not built:
+after a refusal, a connection refuses each later write with a token on that key once. A repeat of a token on that connection shows that its caller has read the earlier replies, and so runs.
+That costs a pool's other callers a retry each, and needs the flag of the third attempt below for a W2 in flight.
 
 ## Attempts
 

@@ -1,0 +1,23 @@
+# A pipeline that alternates `EXISTS` and `SUNION` is refused
+
+Open. **Found** by a model that reviewed [the order of snapshots](later-mget-sees-earlier-state.md). That fix caused it.
+
+**Symptom.** On an idle cluster with round trips of 100 ms, one connection pipelined `EXISTS {s}1 a b` and `SUNION {s}1 {s}2` in turn. A pipeline is promised to be slowed without errors.
+
+| Pairs | At 6a67d0c6 | With the fix |
+| --- | --- | --- |
+| 500 | 0.2 s | 0.7 s |
+| 1,000 | 0.2 s | 0.8 s, and 487 `-OVERLOADED` in 3 of 3 runs |
+| 3,000 | 0.3 s | 2.9 s, and over 3,000 `-OVERLOADED` in 2 of 2 runs |
+
+Without the common key nothing was refused. A stream of 1,000 commands a second, of which each twentieth was the `SUNION`, had two thirds refused in one of two runs on starved processors.
+
+**Cause.** A later read of several keys that cannot be watched now turns the reads before it into transactions across partitions. The connection counted them as reads,
+so they exceed the replica's window of 512 for the common key. A write in place of the `SUNION` converts them in the same way, as the manual says.
+
+**Remedy.** Send such set operations on another connection, or keep fewer than 500 pairs in flight.
+
+**Possible fixes.** Watch any read of one slot, as a dependent `MGET` is. That needs a part for each such command, and tests that a watch notices each change of a collection, also at replicas of 05be01f4.
+Or let converted reads wait in the router for the window.
+
+**Test.** `nodesim.TestPipelineOfAlternatingExistsAndSunionGetsNoError` is expected to fail.
