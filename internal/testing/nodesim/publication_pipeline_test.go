@@ -9,26 +9,28 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// checkPublicationPipeline returns an error unless all of a pipeline of transactions succeed, which each publish on both channels.
-func (p procedure) checkPublicationPipeline(commandName, firstChannel, secondChannel string) error {
-	const transactionCount = 3000
+// checkRepeatedPipeline returns an error unless all of a pipeline succeeds, which has commands repeatCount times.
+func (p procedure) checkRepeatedPipeline(repeatCount int, commands ...[]any) error {
 	client := p.newNodeClient(p.Sites[0][0], 1)
 	defer func() { _ = client.Close() }()
 	pipeline := client.Pipeline()
-	for range transactionCount {
-		for _, arguments := range [][]any{{"MULTI"}, {commandName, firstChannel, 1}, {commandName, secondChannel, 1}, {"EXEC"}} {
+	for range repeatCount {
+		for _, arguments := range commands {
 			pipeline.Do(p.t.Context(), arguments...)
 		}
 	}
 	calls, _ := pipeline.Exec(p.t.Context()) // Each call has its own error.
 	var replies replyCounts
 	for _, call := range calls {
-		if call.Name() == "exec" {
-			replies.addReply(call.Err())
-		}
+		replies.addReply(call.Err())
 	}
-	testutil.RequireNoError(p.t, replies.checkCodes(transactionCount, "OK", "OVERLOADED"))
-	return replies.checkCodes(transactionCount, "OK")
+	testutil.RequireNoError(p.t, replies.checkCodes(repeatCount*len(commands), "OK", "OVERLOADED"))
+	return replies.checkCodes(repeatCount*len(commands), "OK")
+}
+
+// checkPublicationPipeline returns an error unless all of a pipeline of transactions succeed, which each publish on both channels.
+func (p procedure) checkPublicationPipeline(commandName, firstChannel, secondChannel string) error {
+	return p.checkRepeatedPipeline(3000, []any{"MULTI"}, []any{commandName, firstChannel, 1}, []any{commandName, secondChannel, 1}, []any{"EXEC"})
 }
 
 func TestPipelineOfPublicationsInTwoPartitionsGetsNoError(t *testing.T) {

@@ -13,21 +13,7 @@ import (
 // checkSetReadPipeline returns an error unless all of a pipeline succeeds, which alternates an EXISTS of existsKey
 // and of two partitions with a SUNION of {s}1 and {s}2.
 func (p procedure) checkSetReadPipeline(existsKey string) error {
-	const pairCount = 1000
-	client := p.newNodeClient(p.Sites[0][0], 1)
-	defer func() { _ = client.Close() }()
-	pipeline := client.Pipeline()
-	for range pairCount {
-		pipeline.Exists(p.t.Context(), existsKey, "a", "b")
-		pipeline.SUnion(p.t.Context(), "{s}1", "{s}2")
-	}
-	calls, _ := pipeline.Exec(p.t.Context()) // Each call has its own error.
-	var replies replyCounts
-	for _, call := range calls {
-		replies.addReply(call.Err())
-	}
-	testutil.RequireNoError(p.t, replies.checkCodes(2*pairCount, "OK", "OVERLOADED"))
-	return replies.checkCodes(2*pairCount, "OK")
+	return p.checkRepeatedPipeline(1000, []any{"EXISTS", existsKey, "a", "b"}, []any{"SUNION", "{s}1", "{s}2"})
 }
 
 func TestPipelineOfAlternatingExistsAndSunionGetsNoError(t *testing.T) {
