@@ -7,13 +7,9 @@ import (
 )
 
 // permissionsPreamble maps the client address of docs/security.md to the first node, and replaces the copying of the
-// configuration by a wait for its reload. It retries the errors that ask for that, since each command is idempotent.
+// configuration by a wait for its reload.
 const permissionsPreamble = `client_port=$(sed -n "s/^client_address = .*:\([0-9]*\).$/\1/p" cluster.toml | head -1)
-redis-cli() {
-  local reply=UNKNOWN
-  while [[ $reply =~ ^(UNKNOWN|NOQUORUM|OVERLOADED) ]]; do reply=$(command redis-cli -h 127.0.0.1 -p "$client_port" "${@:3}"); done
-  echo "$reply"
-}
+redis-cli() { command redis-cli -h 127.0.0.1 -p "$client_port" "${@:3}"; }
 HOST=unused
 wait_for_user() {
   until curl --silent --fail --output /dev/null --cacert certificates/ca.crt --user "$1:$(cat "$1.password")" "https://$ADMIN/status"; do sleep 0.1; done
