@@ -10,6 +10,7 @@ Row R3, scripts `later_waiter_overtakes_first`, `waiter_on_many_keys_wakes_late`
 
 **Cost.** Beyond 1,000 awaited keys of other nodes, a push is noticed later than the 50 ms that the manual promised: after up to 750 ms with 15,000 keys.
 Keeping both needs the key's node to notify the waiter's, which is a new message between nodes and was not built.
+A probe that waits at the key's replica would need no new message, but was rejected by reading: a flow changes its route only once it has drained, so each failover and slot move would wait for those probes.
 `server.TestPushToOneOfManyRemoteKeysIsNoticedWithin50Milliseconds` is expected to fail: 2,000 keys are probed every 100 ms.
 
 **Tests.** `waitqueue.TestWaitersClaimMembersInArrivalOrder`, `server.TestWaitKnowsHowManyMembersItMayTake`, `TestProbesOfOneWaiterRunConcurrently` and `TestProbesOfRemoteKeysShareARate`.

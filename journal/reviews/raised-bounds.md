@@ -18,5 +18,8 @@ Three of the four were expected failures that 9333b73c turned into ordinary test
 - The core simulator's `isLate` exempted every position at or below the stable one while any proposal was suspended. It now asks the replica whether that proposal is suspended. A first attempt looked for its row, which is written later, and failed one seed.
 - The node simulator's disk now has the [guard against a deadlock](../bugs/test-disk-deadlocks-in-clone.md), from package `crashfs`, which it shares with `disktest`.
 - `TestPipelinesAcrossSlotsFailNoCommandWhileSlotsMove` fails 2 of 8 seeds with 589f818b reverted, and still not the first. Every change alters which, so no chosen seed would stay useful.
-  It is unchanged. The unit tests of that commit, with their mutations, are the guard.
+  It is unchanged. `TestOverlappingReadsOfSeveralPartitionsFailNoCommandWhileSlotsMove` now forces the state behind CI's failure: it fails 20 of 20 seeds without the check of the claims, and 0 of 20 with it.
+  Without its pauses it failed only 1 of 8. The other two causes have unit tests and mutations.
+- 35ea74a4 retried `-UNKNOWN`, `-NOQUORUM` and `-OVERLOADED` in the test of the permission runbooks, and recorded no cause. It is reverted.
+  Without the retries the test passed 36 of 36 runs, with three clusters at a time on one core. The original error was not reproduced, so its cause is still unknown.
 - `TestSiteReturnsAtPeakWithoutAffectingOtherSites` is unchanged. Its limit is the target of the design.
