@@ -14,10 +14,15 @@
 
 **Test.** `nodesim.TestManyConnectionsOnASlowDetourGetNoUnknownOutcome`: none of 400 writes is unknown, against about 155.
 
-## What remains
+## Light connections
 
-Flows below 1 KiB never wait for a link that is not saturated yet, since a waiting flow loses the share of light connections. With 2,500 writes of 900 bytes at 500 kB/s, about 1,100 get an error other than `-OVERLOADED`.
-`TestLightConnectionsOnASlowDetourGetNoUnknownOutcome` is expected to fail.
+Flows below 1 KiB never waited for a link that was not saturated yet, since a waiting flow loses the share of light connections. With 2,500 writes of 900 bytes at 500 kB/s, about 1,100 got an error other than `-OVERLOADED`.
+
+**Fix.** The link counts the entries below 1 KiB that it queues beyond its budget, and each tick pays for half of its rate. From 64 KiB on, light flows wait too. A pipeline of long commands does not make them wait.
+
+**Cost.** During such a burst, a light connection's command can wait or get `-OVERLOADED`.
+
+**Test.** `nodesim.TestLightConnectionsOnASlowFallbackRouteGetNoUnknownOutcome`.
 
 ## A backlog was unpaced on its next detour
 

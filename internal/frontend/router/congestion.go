@@ -26,6 +26,8 @@ type congestion struct {
 	budgetTime time.Duration
 	// unbudgetedBytes were queued beyond that budget. It is negative while some of the budget is left.
 	unbudgetedBytes int
+	// lightBytes is the part of those in entries below lightFlowBytes, less what the ticks have paid for.
+	lightBytes int
 	// shareBytesPerTick, half of the link's rate, needs no budget either: a replica that catches up uses all of that.
 	shareBytesPerTick int
 	// excessBytes were queued without a budget, and are not paid for by a tick yet.
@@ -44,7 +46,7 @@ func (g *congestion) recordCapacity(now time.Duration, capacity transport.Capaci
 	if now < g.saturationEnd {
 		g.budget = 0
 	} else if capacity.Budget > 0 {
-		g.budgetTime, g.unbudgetedBytes = now, -g.budget
+		g.budgetTime, g.unbudgetedBytes, g.lightBytes = now, -g.budget, min(g.lightBytes, max(-g.budget, 0))
 	}
 }
 
@@ -56,12 +58,16 @@ func (g *congestion) chargeEntry(byteCount int) {
 	if !g.hasBudget() {
 		g.excessBytes += byteCount
 	}
+	if g.isBudgetUsed() && byteCount < lightFlowBytes {
+		g.lightBytes += byteCount
+	}
 	g.budget -= byteCount
 	g.unbudgetedBytes += byteCount
 }
 
 func (g *congestion) runTick() {
-	g.excessBytes = max(g.excessBytes-max(g.shareBytesPerTick, lightBytesPerTick), 0)
+	paidBytes := max(g.shareBytesPerTick, lightBytesPerTick)
+	g.excessBytes, g.lightBytes = max(g.excessBytes-paidBytes, 0), max(g.lightBytes-paidBytes, 0)
 }
 
 // canUseLink reports whether l takes operation or its reply. The link is nil for a local one, and f for a new flow.

@@ -13,7 +13,7 @@ const (
 	maxLinkWait = time.Second - 2*tickInterval
 	// A flow with maxUnpacedBytes outstanding waits even for a link that is not congested yet. In the transport's queue,
 	// its requests would delay the renewals of the lease. Once all flows together have exceeded the link's budget by as much,
-	// each waits unless it is light.
+	// each waits unless it is light. The light ones wait once they alone have.
 	maxUnpacedBytes = 64 << 10
 )
 
@@ -25,7 +25,7 @@ func (c *core) shouldWaitForLink(f *flow) bool {
 		f.awaitedLink == l && c.now-max(r.submitTime, f.linkWaitStart, l.congestion.budgetTime) >= maxLinkWait:
 		return false
 	case !l.congestion.isCongested:
-		return f.outstandingBytes >= maxUnpacedBytes ||
+		return f.outstandingBytes >= maxUnpacedBytes || l.congestion.lightBytes >= maxUnpacedBytes ||
 			l.congestion.unbudgetedBytes >= maxUnpacedBytes && f.outstandingBytes+len(r.operation.Payload) >= lightFlowBytes
 	}
 	hasPipeline := f.outstandingCount > 0 || len(l.waitingFlows) > 0

@@ -13,7 +13,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -41,9 +40,7 @@ func TestManyConnectionsOnASlowFallbackRouteGetNoUnknownOutcome(t *testing.T) {
 
 func TestLightConnectionsOnASlowFallbackRouteGetNoUnknownOutcome(t *testing.T) {
 	burst := fallbackRouteBurst{bytesPerSecond: 500_000, connectionCount: 2500, pipelineLength: 1, valueBytes: 900}
-	forEachSeed(t, func(t *testing.T, seed uint64) {
-		knownissue.ExpectIntermittentFailure(t, func() error { return checkFallbackRouteBurst(t, seed, burst) })
-	})
+	forEachSeed(t, func(t *testing.T, seed uint64) { testutil.RequireNoError(t, checkFallbackRouteBurst(t, seed, burst)) })
 }
 
 // checkFallbackRouteBurst returns an error if any client gets -UNKNOWN or -NOQUORUM, or less than a second of the link's rate succeeds.
