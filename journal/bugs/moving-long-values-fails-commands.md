@@ -27,3 +27,17 @@ With round trips of 400 ms in the node simulator, the fenced pass over 12 MB of 
 
 **Tests.** `nodesim.TestMovingSlotWithChangingLongValuesFailsNoCommand`, `TestMovingSlotWithChangingPagesFailsNoCommand`, `migration.TestLaterPassSendsOnlyChangedBytes`,
 `TestRule12DeltaOfAnotherBaseIsReplacedByTheWholeRow` and `rowformat.TestDeltaRestoresValueAndGrowsOnlyWithItsChanges`.
+
+## A pause that outlasts the timeout
+
+Values that are overwritten with new bytes have no short delta, so over about 1 MiB of those a round trip still pause the slot for seconds. Its commands got `-NOQUORUM` although every site was up, and some `-UNKNOWN`.
+
+| Cause | Fix |
+| --- | --- |
+| A request that timed out while it waited for the import had the default refusal | It gets `-OVERLOADED` if the replica has a majority |
+| A write whose import came less than a round before its deadline was still proposed | It is refused |
+| The router took the late refusal of a request that had moved for the lack of a route | It passes the replica's refusal on |
+
+The destination cannot tell why an import is late, so it also answers `-OVERLOADED` if the source has lost its majority after the fence.
+
+**Test.** `nodesim.TestLongPauseOfAMovingSlotGivesOnlyOverloaded`. Without the second fix it has 5 `-UNKNOWN`, and without the third 17 `-NOQUORUM`.

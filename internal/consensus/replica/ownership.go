@@ -69,7 +69,9 @@ func (r *Replica) checkRequest(q *request) ClaimStatus {
 	if status := r.CheckRestore(); status != ClaimValid && len(q.Claims) > 0 && r.isClientCommand(q.Payload) {
 		return status
 	}
-	return r.CheckClaims(q.Claims, q.IsRead && len(q.Keys) == 0)
+	status := r.CheckClaims(q.Claims, q.IsRead && len(q.Keys) == 0)
+	q.hasAwaitedClaim = q.hasAwaitedClaim || status == ClaimPending && r.IsServing()
+	return status
 }
 
 // SettleOwnership returns the Ownership of the latest epoch that every later barrier reveals and whose

@@ -93,6 +93,10 @@ func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 		}
 		return false
 	}
+	if q.hasAwaitedClaim && !q.IsRead && q.deadline-r.now.Monotonic < r.roundTimeout { // Its outcome would be unknown.
+		q.deliverResult(OutcomeOverloaded, nil)
+		return false
+	}
 	// A large payload is exempt, since the links have carried it by the time of its attempt.
 	if pacer.minRemainingTime > 0 && !q.IsRead && len(q.Payload) <= maxUnsplitBytes && q.deadline-r.now.Monotonic < pacer.minRemainingTime {
 		q.deliverResult(OutcomeOverloaded, nil)

@@ -38,6 +38,7 @@ type request struct {
 	isAnswered, isFinished bool
 	isReturned             bool // with OutcomeReturned
 	hasConflict            bool
+	hasAwaitedClaim        bool // its slots were still arriving at some check
 	needsUndeclaredKeys    bool // see declareUndeclaredKeys
 	hasSlotPredecessors    bool // see listAttemptKeys
 	isInBatch              bool // as a readTask
@@ -340,7 +341,7 @@ func (r *Replica) finishRequest(q *request) {
 func (r *Replica) expireRequests() {
 	for q := r.requests.popExpired(r.now.Monotonic); q != nil; q = r.requests.popExpired(r.now.Monotonic) {
 		outcome := q.getTimeoutOutcome()
-		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q)) && r.links.hasQuorum() {
+		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q) || q.hasAwaitedClaim) && r.links.hasQuorum() {
 			outcome = OutcomeOverloaded
 		}
 		q.deliverResult(outcome, nil)

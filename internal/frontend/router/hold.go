@@ -53,6 +53,7 @@ func (c *core) extendHold(session Session, keys []order.KeyHash) *hold {
 
 func (c *core) holdTask(session Session, t *task) {
 	h := c.extendHold(session, listRecordedKeys(&t.operation))
+	t.wasHeld = true
 	h.tasks = append(h.tasks, *t)
 	c.requestBytes += getChargedBytes(&t.operation)
 }

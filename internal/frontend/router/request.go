@@ -52,6 +52,8 @@ type task struct {
 	deadline   time.Duration
 	// index orders the tasks that started at this node. The parts of a split read share one.
 	index uint64
+	// wasHeld is set once the task has waited for a slot move.
+	wasHeld bool
 }
 
 type request struct {
@@ -96,8 +98,9 @@ func (r *request) getRouteRefusal() Reply {
 }
 
 // isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.
+// A wait for a slot move shows no lack of a route.
 func (c *core) isLateAfterWaiting(r *request) bool {
-	return r.dispatchTime > r.submitTime && r.isLateForDispatch(c.now)
+	return r.dispatchTime > r.submitTime && (!r.wasHeld || r.wasReturned()) && r.isLateForDispatch(c.now)
 }
 
 func getChargedBytes(operation *command.Operation) int {

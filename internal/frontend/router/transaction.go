@@ -78,7 +78,7 @@ func (c *core) startTransaction(t *transaction, parts []command.Operation) {
 
 // deriveTask returns a task with the order and the deadline of t.
 func (t *task) deriveTask(operation command.Operation, receiveReply func(Reply)) *task {
-	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index}
+	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index, wasHeld: t.wasHeld}
 }
 
 // receivePieceReply answers t with its first result or refusal, or else with ReplyUnknown after the last piece.

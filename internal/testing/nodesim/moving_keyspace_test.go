@@ -5,6 +5,8 @@ package nodesim
 import (
 	"context"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -113,14 +115,53 @@ func TestMovingSlotWithChangingPagesFailsNoCommand(t *testing.T) {
 		func(key string, index int) []any { return buildWrite(key, "", strconv.Itoa(index)) })
 }
 
+func findTagOfFirstSlot() (tag int) {
+	for slotmap.GetSlot(fmt.Append(nil, tag)) != 0 {
+		tag++
+	}
+	return tag
+}
+
+// Random values have no short delta, so the pause outlasts the timeout of a command.
+func TestLongPauseOfAMovingSlotGivesOnlyOverloaded(t *testing.T) {
+	runOnEquidistantSites(t, 600*time.Millisecond, func(t *testing.T, p procedure) {
+		const keyCount = 60
+		tag := findTagOfFirstSlot()
+		buildOverwrite := func(index int) []any {
+			value := make([]byte, 100_000)
+			_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value) // never fails
+			return []any{"SET", fmt.Sprintf("{%d}blob:%d", tag, index%keyCount), value}
+		}
+		for index := range keyCount {
+			p.waitForReply(p.Sites[0][0], "OK", buildOverwrite(index)...)
+		}
+		var mutex sync.Mutex
+		replyCounts := map[string]int{}
+		p.runDuringSlotMove(26*time.Second, 10*time.Millisecond, 1, func(m *Machine, index int) {
+			key := fmt.Sprintf("{%d}seat:%d", tag, index)
+			arguments := []any{"SET", key, "sold"}
+			switch index % 4 {
+			case 0:
+				arguments = buildOverwrite(keyCount + index/4)
+			case 1:
+				arguments = []any{"EXISTS", key}
+			}
+			code, _, _ := strings.Cut(p.runCommand(m, arguments...), " ")
+			mutex.Lock()
+			defer mutex.Unlock()
+			replyCounts[code]++
+		})
+		if codes := slices.Sorted(maps.Keys(replyCounts)); !slices.Equal(codes, []string{"0", "OK", "OVERLOADED"}) {
+			t.Errorf("the replies are %v; expected successes and -OVERLOADED", replyCounts)
+		}
+	})
+}
+
 // runMoveOfChangingKeys creates the keys of one slot, and moves it while they get 40 changes a second, each with an integer reply.
 func runMoveOfChangingKeys(t *testing.T, creationReply string, buildCreation func(key string) []any, buildChange func(key string, index int) []any) {
 	runOnEquidistantSites(t, 400*time.Millisecond, func(t *testing.T, p procedure) {
 		const keyCount = 120
-		tag := 0
-		for slotmap.GetSlot(fmt.Append(nil, tag)) != 0 {
-			tag++
-		}
+		tag := findTagOfFirstSlot()
 		formatKey := func(index int) string { return fmt.Sprintf("{%d}log:%d", tag, index%keyCount) }
 		for index := range keyCount {
 			p.waitForReply(p.Sites[0][0], creationReply, buildCreation(formatKey(index))...)
