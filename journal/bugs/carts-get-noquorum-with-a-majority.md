@@ -62,6 +62,9 @@ So these runs do not show that 8006f5c9 added `-UNKNOWN`: the schedule changes t
   Later commands of those connections on the same keys get `-NOQUORUM`. That takes exchanges of about 5 ms and more.
   Expected to fail: `TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused` and `TestOverloadWithATenthOfCartsIsOnlyRefused`, which had 0 to 46 `-UNKNOWN` in four seeds.
   A window from the measured delay of offers was considered and not built. That delay was under 3 ms where a queue advanced every 4 to 8 ms, and one pause would refuse pipelines that succeed today.
+- `carts_give_noquorum_without_fault` still fails. Three runs on four cores of a busy machine ended with 1 `-UNKNOWN` at 12,000 writes/s, 1,580 at 16,000 and 5,118 at 20,000, and at most 688 `-NOQUORUM`.
+  A trace of one shows a cycle: a drained queue admits every cart for 0.8 s, and those 210 then execute at 80 a second. Stalls had raised the round, and so the limit, from 200 to 330 ms.
+  The next attempt should derive the limit from the round trip alone, and raise the admitted share gradually after a backlog, but not after a failover. Neither was built.
 - Fix 9 does not apply to a script between two carts, which needs a microsecond of its own, nor at a site with a delegate.
 - `TestFailoverOfPartnerOnLongLinksRefusesNoCommandElsewhere` is expected to fail on `-OVERLOADED`, from the window of 32 pieces on a key that is behind.
   The failover showed in the core simulator only under `fast-quorum`. Two scenarios of the node simulator under `auto` did not show it.

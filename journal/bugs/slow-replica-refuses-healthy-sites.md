@@ -12,7 +12,8 @@ a learner, a replica reports only its own utilization, and a learner runs after 
 Milan, which takes over the starved site's commands, refused 1,556 and 172 commands in two of those seeds. The test's requirement of no error there, and none at all after 4 s, is an intermittent expected failure.
 
 The script's default of three sites still fails, as does any cluster whose other voters are a bare majority. The slow replica must then stay a voter, and the others admit no more than it executes.
-Ignoring its delay would let its backlog grow without bound. Letting it leave would make the next failure an outage until it has caught up. Neither was tried.
+Ignoring its delay would let its backlog grow without bound. Letting it leave would make the next failure an outage until it has caught up. Neither was tried:
+each replaces `-OVERLOADED` by a risk of `-NOQUORUM` while a majority can talk.
 Expected to fail: `TestStarvedReplicaOfThreeRefusesNoCommandElsewhere`.
 
 `TestSlowestSiteCommitsDuringABulkLoadElsewhere` has the same three sites, and fails in seed 15 of 1 to 24. Three commands of the slow site get `-OVERLOADED` in the second after a planned switch,

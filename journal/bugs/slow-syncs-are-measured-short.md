@@ -22,7 +22,7 @@ The writes in flight at the onset still get `-UNKNOWN`, 37 to 72 in those seeds.
 `restart_with_large_store_replies_late` is of the same row. Until a store has opened, no slot has a known owner, so the router holds every command for 1.9 s. At each tick it routed all of them again under its mutex,
 which was 17% of that script's profile. It now does so only if one may start or half have expired, so each is routed again about once instead of 19 times. Test: `router.TestTickRoutesNoTaskAgainWhileItsOwnerIsUnknown`.
 
-That removes a cost, and is not shown to be the cause. The script passed once before the change, with a slowest reply of 3.5 s.
+That removes a cost, and is not shown to be the cause. The script passed once before the change and once after it, with slowest replies of 3.5 and 2.4 s.
 In the node simulator, replies stay in time if the opening nodes lose 80% of their time (`TestRestartOfAllSitesWithSlowStoresRepliesInTime`). They are late if those nodes are also
 [too slow to read their input](unknown-writes-under-cpu-overload.md#more-commands-than-a-node-can-read). Expected to fail: `TestRestartOfAllSitesOnStarvedProcessorsRepliesInTime`.
 
