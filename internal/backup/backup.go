@@ -45,7 +45,9 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 		return nil, err
 	}
 	target := d.cluster.target
-	b := &backup{directory: directory, manifest: Manifest{Version: backupVersion, Cluster: target.Name, StartTime: target.Time.UTC(), IsSalvage: isSalvage}}
+	b := &backup{directory: directory, manifest: Manifest{
+		Version: backupVersion, Cluster: target.Name, Bootstrap: d.cluster.Client.Bootstrap, StartTime: target.Time.UTC(), IsSalvage: isSalvage,
+	}}
 	if d.cut != nil {
 		b.manifest.Cut = &d.cut.Cut
 	}

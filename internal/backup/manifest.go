@@ -31,6 +31,8 @@ const (
 type Manifest struct {
 	Version int    `json:"version"`
 	Cluster string `json:"cluster"`
+	// Bootstrap is the admin.DataTarget.Bootstrap of the source. A manifest of version 4 lacks it.
+	Bootstrap string `json:"bootstrap,omitempty"`
 	// StartTime precedes every snapshot of the backup.
 	StartTime time.Time `json:"start_time"`
 	// Cut is the state that the files hold. It is nil in a salvage, and in the backups of releases up to 482090b.

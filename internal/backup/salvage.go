@@ -32,6 +32,7 @@ type salvage struct {
 	SalvageOptions
 	admin.PinnedSurvivors
 	releaseLease func()
+	bootstrap    string // of the survivors' cluster
 	earlier      *storedBackup
 	slots        slotmap.Table
 	// hasUnconfirmedSlots means that a survivor has reported admin.Survivor.UnconfirmedSlots.

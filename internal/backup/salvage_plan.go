@@ -35,6 +35,7 @@ func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *sa
 			return nil, 0, err
 		}
 		s = newSalvage(options, pinned)
+		s.bootstrap = c.Client.Bootstrap
 		s.releaseLease = c.startLeaseRenewal(ctx, admin.CutLease{ID: pinned.ID, IsForSalvage: true}, leaseRenewalInterval)
 		// A moving slot is missed if its destination is pinned before the copy, and its source after the deletion.
 		mayMissMovingSlot, current := planCount == 1 && s.slots.CountSlots() < slotmap.SlotCount, s.measureProgress()
@@ -146,6 +147,10 @@ func (s *salvage) listSplits() (lines []string) {
 		if len(survivor.Slots) > 0 && survivor.Extent.Complete.IsBefore(required[survivor.Partition]) {
 			lines = append(lines, fmt.Sprintf("the backup of --fill-from is later than partition %d, and may have transactions that it lacks", survivor.Partition))
 		}
+	}
+	// A restore copies no input row, so the survivors record no transaction of an earlier cluster.
+	if s.earlier != nil && s.earlier.KeyCount > 0 && s.slots.CountSlots() > 0 && s.earlier.Bootstrap != s.bootstrap {
+		lines = append(lines, "the backup of --fill-from is from another cluster or an earlier release, so transactions on unlisted keys may be split")
 	}
 	if count := s.countSlotsMovedSinceBackup(); count > 0 {
 		lines = append(lines, fmt.Sprintf("%d hash slots have moved since the backup of --fill-from, so transactions on unlisted keys may be split", count))

@@ -88,3 +88,25 @@ func TestSalvageReportsSlotsThatHaveMovedSinceTheFillingBackup(t *testing.T) {
 		})
 	}
 }
+
+func TestSalvageReportsAFillingBackupOfAnotherCluster(t *testing.T) {
+	reported := []string{"the backup of --fill-from is from another cluster or an earlier release, so transactions on unlisted keys may be split"}
+	kept := slotmap.Table{{Last: 4, Version: 1}}
+	for name, test := range map[string]struct {
+		manifest Manifest
+		slots    slotmap.Table
+		expected []string
+	}{
+		"same cluster":      {Manifest{Bootstrap: "own", KeyCount: 1}, kept, nil},
+		"another cluster":   {Manifest{Bootstrap: "other", KeyCount: 1}, kept, reported},
+		"earlier release":   {Manifest{KeyCount: 1}, kept, reported},
+		"empty backup":      {Manifest{Bootstrap: "other"}, kept, nil},
+		"no surviving slot": {Manifest{Bootstrap: "other", KeyCount: 1}, nil, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSalvage(SalvageOptions{}, admin.PinnedSurvivors{Survivors: []admin.Survivor{{Slots: test.slots}}})
+			s.bootstrap, s.earlier = "own", &storedBackup{Manifest: &test.manifest}
+			requireEqualLines(t, s.listSplits(), test.expected)
+		})
+	}
+}

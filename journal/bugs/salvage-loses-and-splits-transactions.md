@@ -55,5 +55,13 @@ Withholding replies until the sync would delay every write of a partition with c
 A transaction within one partition leaves no input row, so nothing recorded it. A salvage now reports a possible split if any slot has moved since that backup, or at all if the backup has no cut.
 That is conservative: a move between two survivors counts too. The test is `backup.TestSalvageReportsSlotsThatHaveMovedSinceTheFillingBackup`.
 
+## A backup of an earlier cluster
+
+**Found by** a model that reviewed the last fix. A cluster was restored from a salvage, and lost a partition before its own first backup. With `--fill-from` the earlier cluster's backup, the salvage exited 0 with half of each of 20 transfers.
+A restore copies no input row. The same happened for the new cluster's own transfers if both clusters had grown from one partition to two, since their slot tables were then equal.
+
+**Fix.** A manifest names its cluster's bootstrap ID. A salvage that takes slots from survivors reports a possible split if its filling backup has keys and another ID, or none.
+That is conservative for a backup of release 05be01f4, and for the one from which the cluster was restored. The test is `backup.TestSalvageReportsAFillingBackupOfAnotherCluster`.
+
 **Tests.** `nodesim.TestSalvageHasLastAcknowledgedWriteOfIntactPartition`, `replica.TestRuleX25LogHasPartnerInputsUntilTheirResultsAreDurable`, `nodesim.TestSalvageRefusesSplitTransactionsAndNamesTheirKeys`, `TestSalvageTimePrecedesSuspendedWrites` and `TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint`;
 `dataserver.TestSurvivorIsRankedBeforeItsFirstSuspendedProposal`; `replica.TestRuleX23FindsExactlyTheTransactionsThatAPartnerLacks`; `backup.TestSalvageFillsInTheLastStateOfAFollowingBackup`, `TestSalvageReadsNoWriteThatFollowsItsPlan` and `TestSalvageReportsSourcesThatAreLaterThanASurvivor`.
