@@ -22,6 +22,7 @@ A delta has the hash of its result, so a wrong base cannot corrupt a value: the 
 The base of a record is only its value, since the destination may encode the rest anew.
 
 With round trips of 400 ms in the node simulator, the fenced pass over 12 MB of changed strings took 0.4 s instead of 4.7, and that over changed pages 0.8 s instead of 4.9. No command failed, against about 100.
+On real processes 130 ms apart, a slot with 15 MB of strings and a sorted set of 150,000 moved under `APPEND`, `SETRANGE` and `ZADD`. In one run each, the pass took 0.6 s instead of 3.6, with no error instead of 315, and every value was right.
 
 **Cost.** The source encodes each changed row, and the destination's replicas read its earlier copy, from disk if it has left the cache.
 
