@@ -21,9 +21,9 @@ func TestFailedWriteOfVoteStopsNode(t *testing.T) {
 	replicas := replicasettest.NewSet(t, cluster, current)
 	var failure error
 	replicas.ReportFailure = func(err error) { failure = err }
-	replicas.Storage.FileSystem = errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected)
 	vote, err := OpenStoredVote(replicas.Storage, current, paxos.Acceptor{})
 	testutil.RequireNoError(t, err)
+	replicas.Storage.FileSystem = errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected)
 	s := &Service{Dependencies: Dependencies{Vote: vote, Storage: replicas.Storage, Views: replicas.Views, Replicas: replicas}}
 
 	if _, err := s.serveMembershipVote(t.Context(), membershipVote{Version: 1, Vote: paxos.Vote{Ballot: paxos.Ballot{Round: 1}}}); err == nil {
