@@ -31,6 +31,8 @@ const (
 	methodListPinnedKeys rpc.Method = "list-pinned-keys"
 	// firstListingLead is the time for a call to reach a replica of this site. It grows with each failed attempt.
 	firstListingLead = 10 * time.Millisecond
+	// retirementPollInterval is small against the deadline of a listing.
+	retirementPollInterval = 100 * time.Millisecond
 )
 
 // listingCut is a cut whose snapshots are at nodes.
@@ -60,10 +62,15 @@ type pinnedListing struct {
 func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 	for lead, align := firstListingLead, cut.AlignNearTimestamps; ; lead, align = min(3*lead, s.Calls.GetDialTimeout()), cut.AlignTimestamps {
 		isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
+		attemptContext, cancel := context.WithCancel(ctx)
+		go s.cancelOnRetirement(attemptContext, cancel, ids)
 		nodes := map[placement.PartitionID]config.NodeID{}
 		pinned := &listingCut{id: admin.CutID(rand.Uint64()), nodes: nodes, expiryTime: math.MaxInt64}
-		positions, err := s.chooseListingPositions(ctx, ids, lead, pinned)
+		positions, err := s.chooseListingPositions(attemptContext, ids, lead, pinned)
 		if err != nil {
+			if cancel(); ctx.Err() == nil && s.hasRetiredPartition(ids) {
+				continue
+			}
 			return nil, err
 		}
 		var delay time.Duration // It is common to all positions, or align would take it for a difference between clocks.
@@ -74,9 +81,9 @@ func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 			positions[id] = order.Position{Epoch: position.Epoch, Timestamp: position.Timestamp.Add(delay)}
 		}
 		snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
-			return rpc.CallNode[cut.Snapshot](ctx, s.Calls, nodes[id], methodPinListing, admin.CutSnapshot{ID: pinned.id, Partition: id, Position: positions[id]})
+			return rpc.CallNode[cut.Snapshot](attemptContext, s.Calls, nodes[id], methodPinListing, admin.CutSnapshot{ID: pinned.id, Partition: id, Position: positions[id]})
 		})
-		if err == nil {
+		if cancel(); err == nil {
 			if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); err == nil {
 				return pinned, nil
 			}
@@ -84,6 +91,23 @@ func (s *Server) pinListingCut(ctx context.Context) (*listingCut, error) {
 		go s.releaseListingCut(pinned)
 		s.Logger.Debug("choosing another cut for KEYS or DBSIZE", "cause", err)
 	}
+}
+
+// cancelOnRetirement calls cancel once one of ids is retired, unless ctx ends first. A replica whose peers have stopped answers no call.
+func (s *Server) cancelOnRetirement(ctx context.Context, cancel context.CancelFunc, ids []placement.PartitionID) {
+	for !s.hasRetiredPartition(ids) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(retirementPollInterval):
+		}
+	}
+	cancel()
+}
+
+func (s *Server) hasRetiredPartition(ids []placement.PartitionID) bool {
+	current := s.Views.GetPlacement()
+	return slices.ContainsFunc(ids, func(id placement.PartitionID) bool { return !current.HasPartition(id) })
 }
 
 // chooseListingPositions is choosePositions that skips this site's interrupted replicas. It sets the nodes and the expiryTime of pinned.
