@@ -30,7 +30,7 @@ A model tested them on real processes, on four shared cores. Most clusters had t
 | --- | --- |
 | `TestDependentReadThatAMoveDividesRunsAsATransaction` | It still requires all three reads before the write. The refused watched part now repeats them at once, so the write no longer triggers that |
 | `TestReplyToDividedDependentReadIsMergedInsideTheCore` | As strict: the same final assertions |
-| `TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite` | The same assertion. Its dependent read now has only its watch answered, so it no longer covers one whose reply is stored |
+| `TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite` | The same assertion. Its dependent read now has only its watch answered, so it no longer covers one whose reply is stored. `TestDependentReadWithAStoredReplyIsRepeatedBeforeTheLaterWrite` restores that |
 | `TestReadThatAMoveDividesPrecedesLaterReadsOfItsKeys` | Stricter: no part may start before the preliminary read's reply |
 | `commands.js`, `resend.js`, `TestFault13DroppedConnectionAfterCommit` | They lose only the forms that node-redis is now refused |
 | `TestEverySlotIsShownOnOneServingNode`, `newTestOptions` | The same expectations |

@@ -50,6 +50,18 @@ func TestRepeatedReadThatAMoveHasDividedPrecedesTheLaterWrite(t *testing.T) {
 	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "1:d=1")
 }
 
+func TestDependentReadWithAStoredReplyIsRepeatedBeforeTheLaterWrite(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS b d", "EXISTS a d")
+	s.answerWatches("0:b?", "1:d?", "1:ad?")
+	s.expectSent("0:b", "1:d", "1:ad")
+	s.answerSent(4, ":1\r\n")
+	s.answerSent(5, ":2\r\n")
+	s.mergeTable(moveKey("a", 0))
+	s.submitLines("SET d 1")
+	s.expectSent("[0:b]", "[1:d]", "[0:a]", "[1:d]", "1:d=1")
+}
+
 func TestReadThatAMoveDividesPrecedesLaterReadsOfItsKeys(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS a d", "EXISTS b d")
