@@ -12,6 +12,7 @@ import (
 )
 
 func TestListingsGetNoErrorWhileAPartitionIsRetired(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runBootstrappedProcedure(t, 3, 3, func(t *testing.T, p procedure) {
 		p.waitForReply(p.Sites[0][0], "OK", "MSET", "a", "1", "b", "1", "c", "1")
 		time.Sleep(settlingDuration)
