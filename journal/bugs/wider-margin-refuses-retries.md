@@ -9,7 +9,7 @@ The table counts the errors of those colliding writes in each run of 70 or 80 s,
 | --- | --- |
 | 05be01f4 | 0, 1, 1 |
 | Just before 6f8236dc | 2, 1 |
-| With the fixes | 15, 8, 13, 13, 8 |
+| With the fixes | 15, 8, 13, 11, 8 |
 | With the fixes, without loss | 1, 0 |
 
 A run under `auto` had no error. Three runs of `leaderless` with only the colliding writes had none after the onset either.
@@ -21,7 +21,7 @@ So a write needs about 870 ms and its lead. I infer that the refused writes were
 
 ## What failed
 
-I halved a doubled retry lead until the attempt met its deadline. Two runs then had 23 and 13 errors.
+I halved a doubled retry lead until the attempt met its deadline. Two runs then had 23 and 15 errors.
 
 By reasoning, origins could close their retry streams in advance. A read would then need no extra margin for those streams, nor would their writes. I did not build that.
 

@@ -16,7 +16,7 @@ It missed the bug in 15 such rounds on reused clusters and in 60 s of random fau
 | `unknown-write-overwrites-after-partition` | No reordering in 8 trials with writes and 7 with reads. Four and six of them reached the check |
 | 54 clusters of three or five sites, each with three rounds of staggered partitions, cuts, pauses, kills or switches, under `auto` and five presets, some with local reads or two nodes a site. Two runs of 110 s of random faults, one on seven sites and one with a wrong clock | No violation among 6,042 writes with `-UNKNOWN`, of which 2,595 took effect, and 17,664 later commands |
 | One and two of three sites upgraded from 05be01f4, under failovers, switches and a resize | No violation, and no error at a healthy site |
-| Six failovers at round trips of 500 to 600 ms, under `auto` and `leaderless` | No error at a healthy site, as before. In one more run of `leaderless`, healthy sites had 21 errors during a failover, against 5 |
+| Six failovers at round trips of 500 to 600 ms, under `auto` and `leaderless` | No error at a healthy site, as before. In one more run of `leaderless`, healthy sites had 20 errors during a failover, against 5 |
 | 280 s of slot moves at those round trips, with three switches | No error in 17,271 commands |
 | Local reads and forwarded requests, with steps of all wall clocks and of one site's, and a restart of all nodes 30 s back | No refusal, and latencies as before |
 | Carts under a leader with jitter, loss or short pauses | One refusal, as before. During the pauses the slowest write of a second was often about 1 s instead of 0.55 s |
