@@ -1,19 +1,21 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
-// refundingMachine needs the hash of each payload as a further key, and evaluates no read.
+// refundingMachine needs the hash of each payload as a further key, or a slot key, and evaluates no read.
 type refundingMachine struct{ StateMachine }
 
 func (m refundingMachine) Read([]byte) ([]byte, bool) { return nil, false }
 
 func (m refundingMachine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) ([]byte, []order.KeyHash) {
-	if counter := order.HashKey(payload); !slices.Contains(keys, counter) {
+	if counter := order.HashKey(payload); !slices.Contains(keys, counter) && !isSlotWide(keys) {
 		return nil, []order.KeyHash{counter}
 	}
 	return m.StateMachine.Execute(position, keys, payload, needsReply)
@@ -104,4 +106,32 @@ func TestRetryObservesThePendingWritesOnItsKeysOnce(t *testing.T) {
 			t.Errorf("the retry observed %q; expected xy", observed)
 		}
 	}
+}
+
+// The counter of a hold that is still on its way from another site is such an unseen one.
+func TestUnseenCountersCostAPipelineOneRetry(t *testing.T) {
+	const payloads = "uvwxyz"
+	a, b, c := startNodes(t, buildTestPlan(false))
+	for _, n := range []*testNode{a, b, c} {
+		n.executor.machine = refundingMachine{n.executor.machine}
+	}
+	maxAttemptCount := 0
+	for _, payload := range []byte(payloads) {
+		a.Submit(a.getClock(), Request{
+			Session: SessionID{Connection: 1}, Keys: []order.KeyHash{1}, Payload: []byte{payload}, MayBecomeSlotWide: true,
+			Done: func(result Result) { maxAttemptCount = max(maxAttemptCount, result.AttemptCount) },
+		})
+	}
+	for range 8 * len(payloads) {
+		passCloseDeadline(a, b, c)
+	}
+	if b.requireValue(payloads); maxAttemptCount > 3 {
+		t.Fatalf("a write of the pipeline took %d attempts, expected at most 3, since the third is slot-wide", maxAttemptCount)
+	}
+	knownissue.ExpectFailure(t, func() error {
+		if maxAttemptCount > 2 {
+			return fmt.Errorf("a write of the pipeline took %d attempts, expected at most 2", maxAttemptCount)
+		}
+		return nil
+	})
 }
