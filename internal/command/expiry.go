@@ -157,11 +157,11 @@ type RowResolver interface {
 // partition, and declares their counters. It has no effect on a row that was removed or extended
 // meanwhile, so proposing it twice, or from two sites, is safe. index is as for CollectTombstones.
 func CollectExpired(rows RowReader, index rowformat.RowScanner, now order.Timestamp, limit int) []Operation {
-	return CollectExpiredAt(rows, index, now, now, limit)
+	return CollectExpiredAt(rows, index, now, now, func([]byte) bool { return false }, limit)
 }
 
-// CollectExpiredAt is CollectExpired that judges tokens by tokenTime, which is not after now.
-func CollectExpiredAt(rows RowReader, index rowformat.RowScanner, now, tokenTime order.Timestamp, limit int) []Operation {
+// CollectExpiredAt is CollectExpired that judges tokens by tokenTime, which is not after now, and omits those for which isTokenKept holds.
+func CollectExpiredAt(rows RowReader, index rowformat.RowScanner, now, tokenTime order.Timestamp, isTokenKept func(tokenKey []byte) bool, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
@@ -173,7 +173,7 @@ func CollectExpiredAt(rows RowReader, index rowformat.RowScanner, now, tokenTime
 	for batch := range slices.Chunk(recordKeys, maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
-	for batch := range slices.Chunk(scanExpiryIndex(rows, rowformat.RowToken, tokenTime, limit), maxSweepRows) {
+	for batch := range slices.Chunk(slices.DeleteFunc(scanExpiryIndex(rows, rowformat.RowToken, tokenTime, limit), isTokenKept), maxSweepRows) {
 		sweep := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeSweepTokens, Words: batch}}}
 		operations = append(operations, sweep.buildOperation(KindWrite, rowformat.DecodeSlot(batch[0]), nil))
 	}

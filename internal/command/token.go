@@ -105,7 +105,11 @@ func (x *executor) storeToken(token rowformat.TokenRecord, previous *rowformat.T
 	if x.addScope(&token, previous); token.HasReply() {
 		token.Fingerprint = x.program.computeTokenFingerprint(&token)
 	}
-	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline) && (!token.IsPartialAbort() || previous.IsScoped())
+	boundLimit := token.Deadline
+	if x.GetClusterVersion() >= 2 && !previous.IsScoped() { // A token clock that continues from a bound after CreatedAt would shorten the retention (rule S11).
+		boundLimit = min(boundLimit, token.CreatedAt+order.ConvertDuration(rowformat.MaxTokenTimeJump))
+	}
+	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(boundLimit) && (!token.IsPartialAbort() || previous.IsScoped())
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = rowformat.AppendPackedReply(x.encoded, token.Reply)
 		token.Reply = x.encoded
@@ -124,7 +128,7 @@ func (x *executor) storeToken(token rowformat.TokenRecord, previous *rowformat.T
 	x.moveExpiryRow(x.program.tokenKey, previous.Deadline, token.Deadline)
 }
 
-// isBoundAhead reports whether the bound has passed the deadline of a new token, as after most wall clocks were ahead.
+// isBoundAhead reports whether the bound has passed a date of a new token, as after most wall clocks were ahead.
 // A bound never falls, so that token needs a row of kind RowToken, which no bound covers.
 func (x *executor) isBoundAhead(deadline order.Milliseconds) bool {
 	return x.hasClockChecks && int64(deadline) < x.getTokenBound().Deadline

@@ -83,9 +83,7 @@ func (x *executor) addScope(token, previous *rowformat.TokenRecord) {
 	} else if previous.IsPartialAbort() || x.GetClusterVersion() < 2 || x.program.isSingle(registry.OpcodeResolve) {
 		return
 	}
-	if token.OwnerPatterns = x.program.permissions.patterns; token.IsScoped() {
-		token.AbortedPatterns = nil
-	}
+	token.OwnerPatterns = x.program.permissions.patterns
 }
 
 // resolveScopedToken is resolveToken for a token with IsScoped. It never replies "aborted" once any write with the token has committed.
@@ -115,7 +113,7 @@ func (x *executor) resolveScopedToken(token *rowformat.TokenRecord, ageSeconds i
 	}
 }
 
-// isSettledBy reports whether record, which has not committed, already refuses every write that the user of a RESOLVE may cancel.
+// isSettledBy reports whether record, which has not committed, already refuses every write, and the user of a RESOLVE may access it.
 func (p *program) isSettledBy(record rowformat.TokenRecord) bool {
 	return p.mayAccessToken(&record) && (len(record.OwnerPatterns) == 0 || slices.EqualFunc(record.OwnerPatterns, p.permissions.patterns, bytes.Equal))
 }

@@ -67,7 +67,9 @@ func (n *node) setUpFeatures() {
 
 func (n *node) setUpSlots() {
 	n.slotOwners = slotowner.New(slotowner.Dependencies{Calls: n.calls})
-	slotMigrator := migrator.New(migrator.Dependencies{Logger: n.logger, Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls})
+	slotMigrator := migrator.New(migrator.Dependencies{
+		Logger: n.logger, Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls, TokenRetention: n.views.GetCluster().TokenRetention,
+	})
 	n.slotHints = slothints.New(slothints.Dependencies{
 		Self: n.self, Router: n.router, Server: n.server, Views: n.views, Calls: n.calls, Migrator: slotMigrator,
 	})

@@ -32,13 +32,26 @@ A new partition continues from the horizons that came with its slots.
 After a start, all tokens stay longer by the outage until the longest retention has elapsed. In a partition that was dropping no token, they stay up to one `token_retention` longer. Those delays add up over the starts within that time.
 A restored token lasts as long after the restore's start as it would have after the backup's. An idle partition with a long token makes one proposal in each `token_retention`.
 
+## Later fixes
+
+That fix left four cases in which such a reboot dropped a long token early. Their tests are in `statemachine/token_retention_limits_test.go`.
+
+| Case | Fix | Cost |
+| --- | --- | --- |
+| [A slot moves](slot-move-after-wrong-boot-repeats-long-token.md) between its partition and one without a long token | See there | |
+| Its segment was written before the finalization, and has a shorter token from after the reboot. The estimate of the earliest creation time was that token's | The sweep reads such a segment before it trusts the time. The manifest keeps its earlier format, so that no estimate is stored as exact | One read in each sweeping process, of the segments that are left one `token_retention` after its start. That sweep waits for it |
+| Earlier wrong clocks had raised the bound beyond its deadline, so it has a row in the expiry index. The token clock continued from that bound | A client's token in that index also waits for its own retention after the start or the last jump | Such a row, which a restricted user's abort has too, stays while the sweeping process restarts more often than its retention |
+| They had raised the bound to between its creation and its deadline | From cluster version 2 on, it gets a row in the expiry index too | After clocks that were ahead are repaired, new tokens use that index for one retention longer |
+
+For the last case I first counted the retention from the bound. That kept tokens up to twice as long, and failed `TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired`.
+The index for any lead of the bound failed `TestNoRowOutlivesItsKey`, whose clock falls by milliseconds. A lead within the 1 s that a token clock follows anyway is now ignored.
+
 ## Limits
 
-After such a reboot, a long token can still be dropped early in three cases. Each has a test that is expected to fail, with a control under right clocks.
+One case needs two faults of most clocks. They are ahead and are repaired, a token moves into a partition whose bound is still in the future but before its deadline, and they are ahead again.
+The token is then short by the bound's lead. `TestLongTokenMovedBehindBoundSurvivesRebootWithClocksAhead` is expected to fail. By reading, the same holds for a write that joins the row of a restricted user's record under such a bound.
 
-- Its segment was written before the finalization, and has a shorter token from after the reboot. The estimate of the earliest creation time is then that token's. Test: `TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead`.
-- It has a row in the expiry index, which takes an earlier majority of wrong clocks. Test: `TestLongTokenInExpiryIndexSurvivesRebootWithClocksAhead`.
-- [A slot moves](slot-move-after-wrong-boot-repeats-long-token.md) between its partition and one without a long token.
+A row in the expiry index for each moved token would fix the move. I did not build that, since it changes the execution of every slot move and restore by the proposal's upper end.
 
 ## Tests
 

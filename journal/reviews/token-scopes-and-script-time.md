@@ -6,8 +6,8 @@ A model that wrote none of them tested the commits 78fe0e20, f9c655fb, e46c410b,
 
 | Find | State |
 | --- | --- |
-| [A restricted observer gets `aborted` for a write that commits](../bugs/restricted-observer-gets-aborted.md), since 5e7b3bc9 | Open |
-| [A slot move drops a long token after a reboot with clocks ahead](../bugs/slot-move-after-wrong-boot-repeats-long-token.md) | Open |
+| [A restricted observer gets `aborted` for a write that commits](../bugs/restricted-observer-gets-aborted.md), since 5e7b3bc9 | Fixed by 87a10ba5 |
+| [A slot move drops a long token after a reboot with clocks ahead](../bugs/slot-move-after-wrong-boot-repeats-long-token.md) | Fixed |
 | [A restored script time made replicas of two binaries differ](../bugs/burst-of-scripts-shares-time.md), since e46c410b | Fixed |
 | `TestClusterVersionBoundsRowFormats` failed, since it lacked the token row's version 4 | Updated. `TestScopedTokenNeedsClusterVersion2` keeps its earlier bound under cluster version 1 |
 
@@ -36,3 +36,14 @@ With each commit's tests on its parent, tests of that commit fail. That did not 
 
 Unbound refunds while clocks disagree, `accept-time` after an import, the queue libraries, and token storage under full load.
 By reading, four earlier records of 16 KiB beside a reply of nearly 8 MiB could exceed the size of a row that a backup holds.
+
+## Second reading of 87a10ba5
+
+Another model read the commit that lets a restricted user's `RESOLVE` abort for all again. It found no wrong answer.
+
+- The history of the first find passes on real processes: both observers get `aborted`, and the write gets `-ABORTED`.
+- Three sites ran 1,284 random histories of one token each, by three restricted users with overlapping patterns and one without. They mixed `ONCE`, transactions, scripts, retries by other users and `RESOLVE`.
+  Many began with a restricted user's failed transaction or script. Of 3,147 calls of `RESOLVE`, 986 replied `aborted`. No write took effect in such a history, and none ran twice. The run had no faults.
+- `TestResolveAbortsWritesOfEveryUser` has the text of 6a67d0c6, and runs under both cluster versions. The other changed tests are later than 6a67d0c6.
+  Two of their cases now expect `-NOPERM`, as the release replies. Two deleted cases asserted the undone design, and `TestRestrictedUserCannotAbortWriteOfOtherKeys` is expected to fail in their place.
+- One statement was dead and is removed: `addScope` cleared `AbortedPatterns`, which no scoped record is given now. `overridesAbort` stays for the records of earlier releases.

@@ -44,6 +44,9 @@ func SelectBatch(rows rowformat.RowScanner, departing slotmap.Table, slotLimit i
 
 // Writer sends the steps of one attempt. After an error it must not be used.
 type Writer struct {
+	// TokenRebase applies to each stored row.
+	TokenRebase rowformat.TokenRebase
+
 	submit       func(operation command.Operation, done func(reply []byte))
 	last         command.SlotMigrationStep
 	unsent       command.StepBatch
@@ -90,7 +93,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.R
 			if w.hasDeltaMismatch {
 				previous = nil
 			}
-			if isSelected(row) && w.unsent.AddRow(row.Clone(), previous) {
+			if isSelected(row) && w.unsent.AddRow(w.TokenRebase.ShiftLongToken(row.Clone()), previous) {
 				if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 					return err
 				}
@@ -103,7 +106,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.R
 // WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
 func (w *Writer) WriteRows(ctx context.Context, rows []rowformat.Row) error {
 	for _, row := range rows {
-		if w.unsent.AddRow(row, nil) {
+		if w.unsent.AddRow(w.TokenRebase.ShiftLongToken(row), nil) {
 			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 				return err
 			}

@@ -56,6 +56,8 @@ type Dependencies struct {
 	Router  *router.Router
 	Views   *view.Holder
 	Calls   *rpc.Endpoint
+	// TokenRetention is the cluster's token_retention.
+	TokenRetention time.Duration
 }
 
 // Migrator runs both sides of the slot migrations of one node.
@@ -181,7 +183,7 @@ func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition,
 		return err
 	}
 	defer func() { snapshot.Close() }()
-	writer, start := m.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
+	writer, start := m.newImportWriter(ctx, snapshot, step), time.Now()
 	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
 		return err
 	}
@@ -225,7 +227,7 @@ func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *s
 
 // resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
 func (m *Migrator) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
-	writer, start := m.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
+	writer, start := m.newImportWriter(ctx, snapshot, cleared.Step), time.Now()
 	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
 		return err
 	}
@@ -357,6 +359,13 @@ func (m *Migrator) newRowWriter(ctx context.Context, target placement.PartitionI
 		partition.GetProgressCallback(ctx)()
 		m.Router.SubmitTo(target, session, operation, done)
 	})
+}
+
+// newImportWriter returns the writer that copies the slots of last from snapshot, or from a later one of its partition.
+func (m *Migrator) newImportWriter(ctx context.Context, snapshot *statemachine.Snapshot, last command.SlotMigrationStep) *migration.Writer {
+	writer := m.newRowWriter(ctx, last.Slots[0].Owner, last)
+	writer.TokenRebase = rowformat.NewTokenRebase(snapshot, m.Monitor.ReadInterval().Earliest, m.TokenRetention)
+	return writer
 }
 
 // watchScans returns a scanner of rows that reports each row as progress.

@@ -97,17 +97,6 @@ func scanBoundRecord(scanner RowScanner) (record BoundRecord) {
 	return record
 }
 
-// ScanLatestHorizon returns the latest horizon of any slot, or zero.
-func ScanLatestHorizon(scanner RowScanner) (latest order.Milliseconds) {
-	scanner.Scan([]byte{RowHorizon}, []byte{RowHorizon + 1}, func(_, value []byte) bool {
-		var horizon order.Milliseconds
-		SerializeHorizon(codec.NewDecoder(value), &horizon)
-		latest = max(latest, horizon)
-		return true
-	})
-	return latest
-}
-
 // OmitDroppedTokens returns the rows of a snapshot without the tokens that its store may or may not have discarded.
 func OmitDroppedTokens(scanner RowScanner) ScanFunc {
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {

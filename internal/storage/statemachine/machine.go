@@ -59,6 +59,7 @@ type tokenStore interface {
 	store.Store
 	ApplyStreamed(writes []store.Write, header []byte, buildValue func(store.Write) []byte)
 	ListTokenSummaries() []rowformat.TokenSummary
+	CorrectTokenSummaries()
 	GetSizeBytes() uint64
 }
 

@@ -41,8 +41,8 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	repairs := s.collectRepairs()
 	refunds, index := refundReader{sweepState: s}, rowformat.ScanFunc(s.scanOwned)
 	tokenTime := now.Add(-s.tokenDelay)
-	operations := command.CollectExpiredAt(&refunds, index, now, tokenTime, limit)
-	operations = append(operations, command.CollectExpiredAt(s, index, now, tokenTime, limit-refunds.collectedCount)...)
+	operations := command.CollectExpiredAt(&refunds, index, now, tokenTime, s.isIndexedTokenKept, limit)
+	operations = append(operations, command.CollectExpiredAt(s, index, now, tokenTime, s.isIndexedTokenKept, limit-refunds.collectedCount)...)
 	return slices.Concat(repairs, operations, m.collectTokenBound(tokenTime))
 }
 
@@ -96,6 +96,7 @@ type sweepState struct {
 	tokenClock       tokenClock
 	tokenDelay       time.Duration // of tokenClock behind now
 	tokenRetention   time.Duration // of the last UpdateTokenClock
+	timeSinceJump    time.Duration // of the lower end, or since the start, at that call
 	elapsedSearch    command.ElapsedSearch
 	garbageSearch    command.GarbageSearch
 

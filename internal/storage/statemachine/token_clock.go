@@ -10,8 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// maxTokenTimeJump is the forward jump of the lower end that tokenClock follows at once. It exceeds the width of a closed interval.
-const maxTokenTimeJump = time.Second
+const maxTokenTimeJump = rowformat.MaxTokenTimeJump
 
 // tokenClock gives the time by which the sweep judges tokens. That follows a forward jump of the lower end, and the lower end
 // at the start of the process, only once the retention of every earlier token has elapsed by the monotonic clock. So clocks that
@@ -23,6 +22,8 @@ type tokenClock struct {
 	pendingOffset, pendingSince time.Duration
 	// limitedAt is the uptime at which findStartLimit last kept pendingOffset from being trusted.
 	limitedAt time.Duration
+	// lastOffset is that of the lower end in the last call. jumpedAt is the uptime of the first call, or of the last forward jump.
+	lastOffset, jumpedAt time.Duration
 	// findStartLimit, unless nil, returns the latest time at which the clock may have been elapsed ago.
 	findStartLimit func(elapsed time.Duration) order.Timestamp
 }
@@ -30,7 +31,10 @@ type tokenClock struct {
 // computeDelay returns how far the clock is behind lowerEnd. reachedTime is a time that the clock of any site has reached, or zero.
 func (c *tokenClock) computeDelay(lowerEnd, reachedTime order.Timestamp, uptime, retention time.Duration) time.Duration {
 	offset := time.Duration(lowerEnd) - uptime
-	if c.pendingOffset == 0 {
+	if c.lastOffset == 0 || offset > c.lastOffset+maxTokenTimeJump {
+		c.jumpedAt = uptime
+	}
+	if c.lastOffset = offset; c.pendingOffset == 0 {
 		c.pendingOffset, c.pendingSince = offset, uptime
 	}
 	if uptime-max(c.pendingSince, c.limitedAt) >= retention {
@@ -63,13 +67,16 @@ func (c *tokenClock) trustPendingOffset(offset, uptime time.Duration) {
 func (m *Machine) findTokenStartLimit(elapsed time.Duration) order.Timestamp {
 	const unlimited = order.Milliseconds(math.MaxInt64 / time.Millisecond)
 	limit := unlimited
+	m.store.CorrectTokenSummaries()
 	for _, s := range m.store.ListTokenSummaries() {
 		if s.Latest.Deadline-s.MinCreatedAt > elapsed.Milliseconds() {
 			limit = min(limit, order.Milliseconds(s.MinCreatedAt))
 		}
 	}
-	if limit != unlimited { // A slot move or a restore brings old tokens without their bound. Their token clock had passed its horizons.
-		limit = max(limit, rowformat.ScanLatestHorizon(m.store)-order.ConvertDuration(elapsed))
+	// A slot move or a restore brings old tokens without their bound. Their token clock had passed the horizon of their
+	// own slot. That of another slot may be from a partition whose token clock is ahead.
+	if limit != unlimited {
+		limit = max(limit, rowformat.ScanEarliestHorizon(m.store, m.sweep.slots)-order.ConvertDuration(elapsed))
 	}
 	return order.Timestamp(time.Duration(limit) * time.Millisecond)
 }
@@ -92,10 +99,24 @@ func (s *sweepState) addClockRefresh(summaries []rowformat.TokenSummary, tokenTi
 func (m *Machine) UpdateTokenClock(lowerEnd order.Timestamp, uptime, retention time.Duration) {
 	m.sweep.tokenRetention, m.sweep.tokenClock.findStartLimit = retention, m.findTokenStartLimit
 	m.sweep.tokenDelay = m.sweep.tokenClock.computeDelay(lowerEnd, m.sweep.readReachedTokenTime(retention), uptime, retention)
+	m.sweep.timeSinceJump = uptime - m.sweep.tokenClock.jumpedAt
 }
 
-// readReachedTokenTime returns a lower bound of the token clock that last raised the stored bound, or zero. The bound's
-// deadline alone is not one, since before cluster version 2 it is the lower end of that proposal.
+// isIndexedTokenKept reports whether tokenKey, which is due in the expiry index, is a client's token whose retention has not elapsed since the
+// start or the last jump. The bound, from which the token clock continues, may have been ahead of that token since its creation.
+func (s *sweepState) isIndexedTokenKept(tokenKey []byte) bool {
+	if s.tokenRetention == 0 || rowformat.IsInternalToken(tokenKey) {
+		return false
+	}
+	encoded, isStored := s.Get(tokenKey)
+	if !isStored {
+		return false
+	}
+	token := rowformat.DecodeTokenLifetime(encoded)
+	return token.Deadline-token.CreatedAt > s.timeSinceJump.Milliseconds()
+}
+
+// readReachedTokenTime returns GetReachedTime of the stored bound, or zero.
 func (s *sweepState) readReachedTokenTime(retention time.Duration) order.Timestamp {
 	encoded, isStored := s.Get([]byte(rowformat.TokenBoundKey))
 	var record rowformat.BoundRecord
@@ -103,5 +124,5 @@ func (s *sweepState) readReachedTokenTime(retention time.Duration) order.Timesta
 	if rowformat.SerializeBoundRecord(decoder, &record); !isStored || decoder.Finish() != nil {
 		return 0
 	}
-	return order.Timestamp(time.Duration(min(record.Next.CreatedAt+retention.Milliseconds(), record.Next.Deadline)) * time.Millisecond)
+	return order.Timestamp(time.Duration(record.GetReachedTime(retention)) * time.Millisecond)
 }

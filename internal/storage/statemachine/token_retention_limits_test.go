@@ -14,22 +14,20 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// expectRepeatedPayment calls runFaults with right clocks, and then with clocks that are ahead by skew. runFaults
-// pays with the token "long", and returns the partition that has it, less than longTokenRetention later.
-func expectRepeatedPayment(t *testing.T, skew time.Duration, runFaults func(t *testing.T, skew time.Duration) *driver) {
-	checkRepeat := func(d *driver) error {
-		operation, err := command.Compile(commandtest.SplitArguments("ONCE long DECRBY wallet 30"), command.Options{TokenRetention: longTokenRetention})
-		testutil.RequireNoError(d.t, err)
-		if reply := d.storeOperation(operation); reply != ":-30\r\n" {
-			return fmt.Errorf("the repeated payment replied %q; expected its first reply -30", reply)
-		}
-		return nil
+func checkRepeatedPayment(d *driver) error {
+	operation, err := command.Compile(commandtest.SplitArguments("ONCE long DECRBY wallet 30"), command.Options{TokenRetention: longTokenRetention})
+	testutil.RequireNoError(d.t, err)
+	if reply := d.storeOperation(operation); reply != ":-30\r\n" {
+		return fmt.Errorf("the repeated payment replied %q; expected its first reply -30", reply)
 	}
-	t.Run("right clocks", func(t *testing.T) { testutil.RequireNoError(t, checkRepeat(runFaults(t, 0))) })
-	t.Run("clocks ahead", func(t *testing.T) {
-		d := runFaults(t, skew)
-		knownissue.ExpectFailure(t, func() error { return checkRepeat(d) })
-	})
+	return nil
+}
+
+// requireSinglePayment calls runFaults with right clocks, and then with clocks that are ahead by skew. runFaults
+// pays with the token "long", and returns the partition that has it, less than longTokenRetention later.
+func requireSinglePayment(t *testing.T, skew time.Duration, runFaults func(t *testing.T, skew time.Duration) *driver) {
+	t.Run("right clocks", func(t *testing.T) { testutil.RequireNoError(t, checkRepeatedPayment(runFaults(t, 0))) })
+	t.Run("clocks ahead", func(t *testing.T) { testutil.RequireNoError(t, checkRepeatedPayment(runFaults(t, skew))) })
 }
 
 // storeShortToken writes a key whose slot is not that of the wallet.
@@ -48,9 +46,9 @@ func (d *driver) sweepBetween(startTime order.Timestamp, first, last time.Durati
 
 // copySlot writes the rows of key's slot in source, as a slot move does.
 func (d *driver) copySlot(source *driver, key string) {
-	slot := slotmap.GetSlot([]byte(key))
+	slot, rebase := slotmap.GetSlot([]byte(key)), rowformat.NewTokenRebase(source.store, source.sweep.now, clockTestRetention)
 	rowformat.ScanRows(source.store, slot, slot, func(row rowformat.Row) bool {
-		operation, err := command.CompileRows([]rowformat.Row{row.Clone()}, command.RowOptions{Mode: command.RowModeCopy})
+		operation, err := command.CompileRows([]rowformat.Row{rebase.ShiftLongToken(row.Clone())}, command.RowOptions{Mode: command.RowModeCopy})
 		testutil.RequireNoError(d.t, err)
 		d.storeOperation(operation)
 		return true
@@ -62,7 +60,7 @@ func TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead(t *testing.T) {
 	const segmentMask = 1<<22 - 1 // for longTokenRetention, in milliseconds
 	firstTime := order.Timestamp(1e18)
 	segmentEnd := time.Duration(order.ConvertTimestamp(firstTime.Add(longTokenRetention))|segmentMask) * time.Millisecond
-	expectRepeatedPayment(t, segmentEnd-time.Duration(firstTime)-clockTestRetention-time.Second, func(t *testing.T, skew time.Duration) *driver {
+	requireSinglePayment(t, segmentEnd-time.Duration(firstTime)-clockTestRetention-time.Second, func(t *testing.T, skew time.Duration) *driver {
 		directory := t.TempDir()
 		testutil.SetClusterVersion(t, 1)
 		m, _, err := Open(directory, Options{})
@@ -83,28 +81,63 @@ func TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead(t *testing.T) {
 	})
 }
 
-// Clocks that were ahead have raised the bound, so the token gets a row in the expiry index. They are right at its write, and then ahead again.
-func TestLongTokenInExpiryIndexSurvivesRebootWithClocksAhead(t *testing.T) {
-	expectRepeatedPayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
-		d := openDriver(t)
-		firstTime := d.position.Timestamp
-		d.sweepAt(firstTime.Add(2*longTokenRetention), 0)
-		d.storeShortToken()
-		d.sweepBetween(firstTime.Add(2*longTokenRetention), clockTestRetention, 3*clockTestRetention)
+// raiseBoundAhead raises the bound while the clocks are ahead by lead, and then restarts the process with right clocks.
+func (d *driver) raiseBoundAhead(lead time.Duration) {
+	firstTime := d.position.Timestamp
+	d.sweepAt(firstTime.Add(lead), 0)
+	d.storeShortToken()
+	d.sweepBetween(firstTime.Add(lead), clockTestRetention, 3*clockTestRetention)
+	d.position, d.sweep.tokenClock = order.Position{Epoch: 2, Timestamp: firstTime.Add(4 * clockTestRetention)}, tokenClock{}
+}
 
-		d.position = order.Position{Epoch: 2, Timestamp: firstTime.Add(4 * clockTestRetention)}
-		d.requirePayment("long", longTokenRetention, ":-30")
-		d.sweep.tokenClock = tokenClock{}
-		d.sweepBetween(d.position.Timestamp.Add(skew), 0, 2*clockTestRetention)
-		return d
+// payBehindBound pays after raiseBoundAhead, and then sweeps with clocks that are ahead by skew.
+func payBehindBound(t *testing.T, lead, skew, lastUptime time.Duration) *driver {
+	d := openDriver(t)
+	d.raiseBoundAhead(lead)
+	d.requirePayment("long", longTokenRetention, ":-30")
+	d.sweepBetween(d.position.Timestamp.Add(skew), 0, lastUptime)
+	return d
+}
+
+// The bound is beyond the token's deadline, so the token gets a row in the expiry index.
+func TestLongTokenInExpiryIndexSurvivesRebootWithClocksAhead(t *testing.T) {
+	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+		return payBehindBound(t, 2*longTokenRetention, skew, 2*clockTestRetention)
 	})
+}
+
+// The bound is between the token's creation and its deadline.
+func TestLongTokenBehindBoundSurvivesRebootWithClocksAhead(t *testing.T) {
+	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+		return payBehindBound(t, longTokenRetention-2*clockTestRetention, skew, 8*clockTestRetention)
+	})
+}
+
+func TestLongTokenBehindBoundIsDroppedAfterItsRetention(t *testing.T) {
+	for _, lead := range []time.Duration{longTokenRetention / 2, 2 * longTokenRetention} {
+		payBehindBound(t, lead, 2*longTokenRetention, longTokenRetention+2*clockTestRetention).requirePayment("long", longTokenRetention, ":-60")
+	}
+}
+
+// A move adds to a long token's retention only the lag of its source's bound.
+func TestMovedLongTokenIsDroppedAfterItsRetention(t *testing.T) {
+	source, target := openDriver(t), openDriver(t)
+	startTime := source.position.Timestamp
+	source.requirePayment("long", longTokenRetention, ":-30")
+	source.sweepBetween(startTime, 0, longTokenRetention/2)
+	target.sweepBetween(startTime, 0, longTokenRetention/2)
+	target.copySlot(source, "wallet")
+	target.sweepAt(startTime, longTokenRetention-time.Minute)
+	target.requirePayment("long", longTokenRetention, ":-30")
+	target.sweepAt(startTime, longTokenRetention+2*clockTestRetention)
+	target.requirePayment("long", longTokenRetention, ":-60")
 }
 
 // After the reboot, the token clock of the partition without a long token follows the lower end.
 func TestLongTokenSurvivesSlotMoveAfterRebootWithClocksAhead(t *testing.T) {
 	for _, movedKey := range []string{"wallet", "visits"} {
 		t.Run("slot of "+movedKey, func(t *testing.T) {
-			expectRepeatedPayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+			requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
 				source, target := openDriver(t), openDriver(t)
 				source.requirePayment("long", longTokenRetention, ":-30")
 				startTime := source.position.Timestamp.Add(skew)
@@ -121,4 +154,40 @@ func TestLongTokenSurvivesSlotMoveAfterRebootWithClocksAhead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// After the reboot, another user's write joins the row of the payment, and gives it dates of the wrong time.
+func TestLongTokenInSharedRowSurvivesSlotMoveAfterRebootWithClocksAhead(t *testing.T) {
+	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+		source, target := openDriver(t), openDriver(t)
+		storeWrite := func(line string, options command.Options) {
+			operation, err := command.Compile(commandtest.SplitArguments(line), options)
+			testutil.RequireNoError(t, err)
+			source.storeOperation(operation)
+		}
+		storeWrite("ONCE long DECRBY wallet 30", command.Options{TokenRetention: longTokenRetention, Permissions: command.NewKeyPermissions("payer", []string{"wallet"})})
+		startTime := source.position.Timestamp.Add(skew)
+		source.sweepBetween(startTime, 0, 3*clockTestRetention)
+		target.sweepBetween(startTime, 0, 3*clockTestRetention)
+		storeWrite("ONCE long INCR {wallet}visits", command.Options{TokenRetention: clockTestRetention})
+		target.copySlot(source, "wallet")
+		target.sweepBetween(startTime, 4*clockTestRetention, 6*clockTestRetention)
+		return target
+	})
+}
+
+// The clocks are ahead, are right during the payment and its move, and are then ahead again.
+func TestLongTokenMovedBehindBoundSurvivesRebootWithClocksAhead(t *testing.T) {
+	runFaults := func(skew time.Duration) *driver {
+		source, target := openDriver(t), openDriver(t)
+		target.raiseBoundAhead(longTokenRetention - 2*clockTestRetention)
+		source.position = target.position
+		source.requirePayment("long", longTokenRetention, ":-30")
+		target.copySlot(source, "wallet")
+		target.sweepBetween(target.position.Timestamp.Add(skew), 0, 8*clockTestRetention)
+		return target
+	}
+	testutil.RequireNoError(t, checkRepeatedPayment(runFaults(0)))
+	d := runFaults(2 * longTokenRetention)
+	knownissue.ExpectFailure(t, func() error { return checkRepeatedPayment(d) })
 }

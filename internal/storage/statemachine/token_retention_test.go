@@ -93,10 +93,12 @@ func TestMovedLongTokenDelaysTokensOnlyToItsHorizon(t *testing.T) {
 	d.requirePayment("long", longTokenRetention, ":-30")
 	startTime := d.position.Timestamp.Add(longTokenRetention / 2)
 	d.sweepAt(startTime, 0)
-	horizon := rowformat.Row{StorageKey: rowformat.AppendSlotPrefix(nil, rowformat.RowHorizon, 0), Value: rowformat.EncodeHorizon(order.ConvertTimestamp(startTime))}
-	operation, err := command.CompileRows([]rowformat.Row{horizon}, command.RowOptions{Mode: command.RowModeCopy})
-	testutil.RequireNoError(t, err)
-	d.storeOperation(operation)
+	for slot := range allSlots.IterateSlots() { // Each slot of a new partition comes with a horizon.
+		horizon := rowformat.Row{StorageKey: rowformat.AppendSlotPrefix(nil, rowformat.RowHorizon, slot.First), Value: rowformat.EncodeHorizon(order.ConvertTimestamp(startTime))}
+		operation, err := command.CompileRows([]rowformat.Row{horizon}, command.RowOptions{Mode: command.RowModeCopy})
+		testutil.RequireNoError(t, err)
+		d.executeOperation(operation)
+	}
 	d.requirePayment("short", clockTestRetention, ":-60")
 	d.sweepAt(startTime, clockTestRetention)
 	d.sweepAt(startTime, 2*clockTestRetention+time.Minute)

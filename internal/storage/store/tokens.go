@@ -92,6 +92,13 @@ func (s *TokenStore) ListTokenSummaries() []rowformat.TokenSummary {
 	return s.tokens.Load().ListSummaries()
 }
 
+// CorrectTokenSummaries makes MinCreatedAt exact in later results of ListTokenSummaries. Its first call may read many tokens.
+func (s *TokenStore) CorrectTokenSummaries() {
+	snapshot := s.NewSnapshot().(*tokenSnapshot)
+	defer snapshot.Close()
+	s.stopOnError(snapshot.tokens.CorrectEstimates())
+}
+
 // GetResident implements Store.
 func (s *TokenStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
 	switch {

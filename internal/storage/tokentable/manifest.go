@@ -49,6 +49,9 @@ func (s *segment) buildKey() []byte {
 
 func (s *segment) buildWrite() Write {
 	formatVersion := formats.TokenManifest.SelectVersion(version.GetActive())
+	if s.isEstimated { // A later format would state the estimate as exact.
+		formatVersion = formats.TokenManifest.SelectVersion(1)
+	}
 	encoder := codec.NewEncoder([]byte{formatVersion})
 	s.serializeFields(encoder, formatVersion)
 	return Write{Key: string(s.buildKey()), Value: encoder.GetBytes()}
@@ -109,6 +112,7 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 		s = t.newSegment(binary.BigEndian.Uint64(key[1:]))
 		decoder := codec.NewDecoder(value[1:])
 		s.serializeFields(decoder, value[0])
+		s.isEstimated = decoder.ClusterVersion < 2
 		t.segments[s.end], t.lastSegmentNumber, err = s, s.number, decoder.Finish()
 		return err == nil
 	})

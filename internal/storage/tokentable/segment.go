@@ -30,6 +30,10 @@ type segment struct {
 	groups     []*group // oldest first
 	// readerCount counts the views and lookups that may read the file.
 	readerCount atomic.Int64
+	// isEstimated means that Open found a manifest of cluster version 1, so summary.MinCreatedAt may be too late.
+	isEstimated bool
+	// scannedMinCreatedAt is the result of CorrectEstimates.
+	scannedMinCreatedAt atomic.Pointer[int64]
 }
 
 // group is consecutive runs of a segment that the index does not tell apart: some in the file, and then some in memory.

@@ -89,7 +89,7 @@ func (t *Table) ListSummaries() (summaries []rowformat.TokenSummary) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, s := range t.segments {
-		summaries = append(summaries, s.summary)
+		summaries = append(summaries, s.getCorrectedSummary())
 	}
 	return summaries
 }

@@ -1,0 +1,84 @@
+package rowformat
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// MaxTokenTimeJump is the forward jump of the lower end that a token clock follows at once. It exceeds the width of a closed interval.
+const MaxTokenTimeJump = time.Second
+
+// GetReachedTime returns a lower bound of the token clock that last raised the bound. The bound's
+// deadline alone is not one, since before cluster version 2 it is the lower end of that proposal.
+func (r *BoundRecord) GetReachedTime(retention time.Duration) order.Milliseconds {
+	return order.Milliseconds(min(r.Next.CreatedAt+retention.Milliseconds(), r.Next.Deadline))
+}
+
+// TokenRebase converts the long tokens of a slot move from their source's token clock to the lower end, which
+// no token clock exceeds (rule S11). The zero value changes no row.
+type TokenRebase struct {
+	retention, sourceTime, lowerEnd order.Milliseconds
+}
+
+// NewTokenRebase returns the TokenRebase for the partition whose rows are in source. retention is token_retention.
+func NewTokenRebase(source RowScanner, lowerEnd order.Timestamp, retention time.Duration) TokenRebase {
+	record := scanBoundRecord(source)
+	return TokenRebase{order.ConvertDuration(retention), record.GetReachedTime(retention) - order.ConvertDuration(MaxTokenTimeJump), order.ConvertTimestamp(lowerEnd)}
+}
+
+// ShiftLongToken returns row unchanged, unless it is a client's unexpired token that outlasts token_retention. Any other token
+// has lasted its retention by the time that a token clock follows a jump.
+func (r TokenRebase) ShiftLongToken(row Row) Row {
+	isCompact := row.StorageKey[0] == RowCompactToken
+	if len(row.Value) == 0 || !isCompact && !IsLegacyToken(row.StorageKey) || row.Value[0]&tokenIsExpired != 0 {
+		return row
+	}
+	if !isCompact { // The bound may have been ahead of this row since its creation.
+		r.sourceTime = 0
+	}
+	lifetime := DecodeTokenLifetime(row.Value)
+	row = row.ShiftTimes(r.computeShift(order.Milliseconds(lifetime.CreatedAt), order.Milliseconds(lifetime.Deadline)))
+	if !codec.HasVersion(row.Value, scopedTokenVersion) {
+		return row
+	}
+	var token TokenRecord
+	decoder, encoder := codec.NewDecoder(row.Value), codec.NewEncoder(nil)
+	if SerializeTokenRecord(decoder, &token); decoder.Finish() != nil {
+		return row
+	}
+	for _, earlier := range token.ListRecords()[:len(token.EarlierRecords)] { // The row lasts as long as each record.
+		token.Deadline = max(token.Deadline, earlier.Deadline+r.computeShift(earlier.CreatedAt, earlier.Deadline))
+	}
+	SerializeTokenRecord(encoder, &token)
+	return Row{StorageKey: row.StorageKey, Value: encoder.GetBytes()}
+}
+
+func (r TokenRebase) computeShift(createdAt, deadline order.Milliseconds) order.Milliseconds {
+	if deadline-createdAt <= r.retention {
+		return 0
+	}
+	return max(r.lowerEnd-max(createdAt, r.sourceTime), 0)
+}
+
+// ScanEarliestHorizon returns the earliest horizon of any slot. It returns zero if slots is empty, or one of them has no horizon.
+func ScanEarliestHorizon(scanner RowScanner, slots slotmap.Table) (earliest order.Milliseconds) {
+	var rowCount, coveredCount int
+	scanner.Scan([]byte{RowHorizon}, []byte{RowHorizon + 1}, func(storageKey, value []byte) bool {
+		var horizon order.Milliseconds
+		SerializeHorizon(codec.NewDecoder(value), &horizon)
+		if rowCount++; rowCount == 1 || horizon < earliest {
+			earliest = horizon
+		}
+		if slots.FindRun(DecodeSlot(storageKey)).Version != 0 {
+			coveredCount++
+		}
+		return true
+	})
+	if coveredCount == 0 || coveredCount < slots.CountSlots() {
+		return 0
+	}
+	return earliest
+}
