@@ -12,12 +12,7 @@ var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
 // MaySpanSlots reports whether the operation is a DBSIZE, a KEYS, a SCAN, or an MGET, STALEGET or EXISTS whose keys
 // may be in several slots. Any other accesses only its Slot.
 func (o *Operation) MaySpanSlots() bool {
-	return !o.isSingleSlot && o.CanSplit()
-}
-
-// CanSplit reports whether SplitRead accepts the operation.
-func (o *Operation) CanSplit() bool {
-	if o.Kind == KindWrite || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
+	if o.Kind == KindWrite || o.isSingleSlot || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
 		return false
 	}
 	opcode := registry.Opcode(o.Payload[1] >> 1)

@@ -1,6 +1,6 @@
 # A pipeline that alternates `EXISTS` and `SUNION` is refused
 
-Open. **Found** by a model that reviewed [the order of snapshots](later-mget-sees-earlier-state.md). That fix caused it.
+**Found** by a model that reviewed [the order of snapshots](later-mget-sees-earlier-state.md). That fix caused it.
 
 **Symptom.** On an idle cluster with round trips of 100 ms, one connection pipelined `EXISTS {s}1 a b` and `SUNION {s}1 {s}2` in turn. A pipeline is promised to be slowed without errors.
 
@@ -12,12 +12,12 @@ Open. **Found** by a model that reviewed [the order of snapshots](later-mget-see
 
 Without the common key nothing was refused. A stream of 1,000 commands a second, of which each twentieth was the `SUNION`, had two thirds refused in one of two runs on starved processors.
 
-**Cause.** A later read of several keys that cannot be watched now turns the reads before it into transactions across partitions. The connection counted them as reads,
-so they exceed the replica's window of 512 for the common key. A write in place of the `SUNION` converts them in the same way, as the manual says.
+**Cause.** A later read of several keys that could not be split turned the reads before it into transactions across partitions. The connection counted them as reads,
+so they exceeded the replica's window of 512 for the common key. A write in place of the `SUNION` converts them in the same way, as the manual says.
 
-**Remedy.** Send such set operations on another connection, or keep fewer than 500 pairs in flight.
+**Fix.** Any later read of several keys in one slot is watched, as a dependent `MGET` is, with the whole read as its only part. A watch goes by declared keys, so it covers collections, also at replicas of 05be01f4.
+Letting converted reads wait for the window was not built, since they would still cost a proposal each.
 
-**Possible fixes.** Watch any read of one slot, as a dependent `MGET` is. That needs a part for each such command, and tests that a watch notices each change of a collection, also at replicas of 05be01f4.
-Or let converted reads wait in the router for the window.
+**Cost.** Such a read waits for one more hop inside its site.
 
-**Test.** `nodesim.TestPipelineOfAlternatingExistsAndSunionGetsNoError` is expected to fail.
+**Tests.** `nodesim.TestPipelineOfAlternatingExistsAndSunionGetsNoError` and `router.TestSnapshotOfOnePartitionFollowsThatOfAnEarlierRead`. The latter replaces a test of the conversion.

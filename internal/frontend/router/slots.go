@@ -135,10 +135,15 @@ func (c *core) routeTask(session Session, t *task) {
 	case operation.MaySpanSlots():
 		c.routeSplitRead(session, t)
 	default:
-		operation.Claims = c.owners[operation.Slot : operation.Slot+1]
-		operation.Partition = operation.Claims[0].Owner
+		c.claimSlot(operation)
 		c.startOrHoldTask(session, t)
 	}
+}
+
+// claimSlot sets the Claims and the Partition of an operation on one slot.
+func (c *core) claimSlot(operation *command.Operation) {
+	operation.Claims = c.owners[operation.Slot : operation.Slot+1]
+	operation.Partition = operation.Claims[0].Owner
 }
 
 func (c *core) routeSplitRead(session Session, t *task) {

@@ -49,11 +49,14 @@ func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRe
 
 func compareReads(a, b *spanningRead) int { return cmp.Compare(a.index, b.index) }
 
-// startDependentRead returns false if the read has several keys, and either cannot be watched or would be held.
+// startDependentRead returns false if the read has several keys, and would be held.
 func (c *core) startDependentRead(read *spanningRead) bool {
 	if len(read.operation.Keys) > 1 {
-		if read.operation.CanSplit() {
+		if read.operation.MaySpanSlots() {
 			read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
+		} else {
+			read.parts = []command.Operation{read.operation}
+			c.claimSlot(&read.parts[0])
 		}
 		if !c.areOwnersKnown(read.parts) {
 			return false

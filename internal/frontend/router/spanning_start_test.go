@@ -3,7 +3,9 @@ package router
 import "testing"
 
 func TestSnapshotOfOnePartitionFollowsThatOfAnEarlierRead(t *testing.T) {
-	for _, later := range []struct{ line, watch, part string }{{"MGET a d", "1:ad?", "1:ad"}, {"MGET a {a}x", "1:a{a}x?", "1:a{a}x"}} {
+	for _, later := range []struct{ line, watch, part string }{
+		{"MGET a d", "1:ad?", "1:ad"}, {"MGET a {a}x", "1:a{a}x?", "1:a{a}x"}, {"SUNION a {a}x", "1:a{a}x?", "1:a{a}x"},
+	} {
 		s := newSlotScript(t)
 		s.submitLines("MGET a b", later.line)
 		s.expectSent("0:b?", "1:a?", later.watch)
@@ -35,12 +37,6 @@ func TestFailedReadDelaysNoLaterSnapshot(t *testing.T) {
 	s.sent[0].done(ReplyOverloaded)
 	s.expectSent("1:ad")
 	s.expectReply("MGET a b", "-OVERLOADED")
-}
-
-func TestReadThatCannotBeWatchedFollowsATransaction(t *testing.T) {
-	s := newSlotScript(t)
-	s.submitLines("MGET a b", "SUNION a {a}x")
-	s.expectSent("0:b?", "1:a?", "[0:b]", "[1:a]", "1:a{a}x")
 }
 
 func TestSnapshotFollowsAnEarlierOperationOnOtherKeys(t *testing.T) {

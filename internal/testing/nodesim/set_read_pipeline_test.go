@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,6 +20,6 @@ func TestPipelineOfAlternatingExistsAndSunionGetsNoError(t *testing.T) {
 		p.waitForReply(p.Sites[0][0], "OK", "MSET", "a", "1", "b", "1")
 		time.Sleep(settlingDuration)
 		testutil.RequireNoError(t, p.checkSetReadPipeline("{s}3"))
-		knownissue.ExpectFailure(t, func() error { return p.checkSetReadPipeline("{s}1") })
+		testutil.RequireNoError(t, p.checkSetReadPipeline("{s}1"))
 	})
 }
