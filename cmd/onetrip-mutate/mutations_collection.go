@@ -21,7 +21,7 @@ var collectionMutations = []mutation{
 		"c.freeField(oldValue)", "_ = oldValue",
 		"command/collection.TestReplacedValueFreesItsOverflowPage"},
 	{"collection: a sweep step has no bound", "command/collection/btree/garbage.go",
-		"slotBudget -= p.slotCount", "",
+		"slotBudget -= p.slotCount + deferredSlotCount", "",
 		"command/collection.TestRemovalsAndSweepStepsAreBounded"},
 	{"collection: a member of a removed range keeps its score", "command/collection/sorted_set.go",
 		"if s.HasGarbage() {", "if false {",
