@@ -6,6 +6,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 ## Design decisions
 
 - [Admission under overload](design/admission.md)
+- [A check of backups under the mixed load](design/backup-check.md)
 - [A backup is one consistent cut](design/backup-cut.md)
 - [The baseline](design/baseline.md)
 - [How the benchmark checks answers](design/benchmark-checks.md)
@@ -152,6 +153,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the fixes of access control, diagnostics and listings](reviews/access-and-diagnostics-fixes.md)
 - [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
+- [Review of the fixes for clients, listings and the order of reads](reviews/client-fixes-and-read-order.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
 - [Clients, connectors and the forms of commands](reviews/clients-at-05be01f4.md)
 - [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
@@ -180,6 +182,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Following the operations guide](reviews/operations-walk-through.md)
 - [Review of the fixes of salvage, change logs, import and disk proofs](reviews/operator-tool-fixes.md)
 - [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
+- [Review of the order after `-UNKNOWN`](reviews/order-after-unknown.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Raised bounds and weak tests](reviews/raised-bounds.md)
@@ -191,6 +194,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
+- [Review of logged inputs, proofs across releases, relayed cuts and three fixes of transfers](reviews/salvage-proofs-and-cut-relays.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [One share on seven machines](reviews/seven-machines.md)
 - [Review of the fixes of slot moves and of the order of reads](reviews/slot-moves-and-read-order.md)
@@ -200,6 +204,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of streams, pub/sub and keyspace notifications](reviews/streams-and-pubsub.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
+- [Review of token scopes, long tokens, `TIME` in scripts and the limits](reviews/token-scopes-and-script-time.md)
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
 - [Where the time goes at full size](reviews/where-the-time-goes.md)
@@ -228,7 +233,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
 - [A log write without direct I/O blocks the fibers](bugs/buffered-log-write-blocks-fibers.md)
 - [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
-- [Scripts of a long burst share results of TIME](bugs/burst-of-scripts-shares-time.md)
+- [A burst of scripts that had become long stalled a partition](bugs/burst-of-long-scripts-stalls-partition.md)
+- [Scripts of a long burst shared results of TIME](bugs/burst-of-scripts-shares-time.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
 - [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
 - [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
@@ -281,6 +287,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An empty node did not join after another node's address changed](bugs/empty-node-misses-address-change.md)
 - [The cached inputs of transactions exceeded a small node's memory](bugs/exchange-caches-exceed-memory.md)
 - [A replica that could not serve kept its requests](bugs/excluded-replica-keeps-requests.md)
+- [A pipeline that alternates `EXISTS` and `SUNION` is refused](bugs/exists-before-sunion-is-refused.md)
 - [An expired counter returned, and keys with one deadline expired in part](bugs/expired-counter-returns.md)
 - [An export and its import revived an ended sale's counter](bugs/export-revives-ended-counter.md)
 - [An export of a first-release cluster shortened holds](bugs/export-shortens-holds.md)
@@ -297,6 +304,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cause of a failed start was not a log record](bugs/fatal-error-is-not-a-log-record.md)
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
+- [The first upgraded node makes other nodes refuse pipelined MGETs](bugs/first-upgraded-node-refuses-reads.md)
 - [`backup --follow` waited indefinitely for nodes that were gone](bugs/follower-keeps-outdated-addresses.md)
 - [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
 - [The delegate of a frozen epoch looks delayed for good](bugs/frozen-delegate-looks-delayed.md)
@@ -312,11 +320,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [An idle cluster answered `-OVERLOADED` after a fault](bugs/idle-cluster-answers-overloaded.md)
 - [An idle node refused the rest of a pipeline that it was answering steadily](bugs/idle-node-refuses-steady-pipeline.md)
 - [An idle partition refused a burst that the second release served](bugs/idle-partition-refuses-burst.md)
+- [The first reads after an idle time waited for a far site](bugs/idle-read-waits-for-far-site.md)
 - [An unreachable TLS client delayed a drain](bugs/idle-tls-client-delays-drain.md)
 - [Releases by `EXPIRE seat 0` make pipelines time out](bugs/immediate-expiries-stall-pipelines.md)
 - [An import merged keys with invalid UTF-16](bugs/import-alters-invalid-utf16.md)
 - [An import reset a held counter, and changed what it could not copy](bugs/import-copies-inexactly.md)
 - [An import deleted the keys of another source](bugs/import-deletes-keys-of-another-source.md)
+- [An import failed if a hold of a counter with a fraction was due](bugs/import-fails-on-fractional-counter.md)
 - [An import from a stalled Redis replica exited 0 with an old value](bugs/import-from-stalled-replica.md)
 - [An import missed a change of the file on standard input](bugs/import-misses-change-on-standard-input.md)
 - [An import overwrote a hold's decrement, and exited 0](bugs/import-misses-ended-hold.md)
@@ -338,6 +348,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
 - [`KEYS` omitted a key that was renewed in time](bugs/keys-omits-renewed-key.md)
 - [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
+- [`KEYS` listed half of a cart whose keys have one deadline](bugs/keys-shows-half-of-expired-cart.md)
 - [`KEYS` and `DBSIZE` showed half of a transaction](bugs/keys-shows-half-of-transaction.md)
 - [A restarted replica reported a lag of 146 years](bugs/lag-of-146-years.md)
 - [A repeated large `EXISTS` panics the node](bugs/large-read-panics.md)
@@ -346,6 +357,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [One token made every backup fail](bugs/large-token-blocks-backups.md)
 - [One late command made an idle node refuse other clients](bugs/late-command-throttles-idle-node.md)
 - [A write that was returned late throttled an idle node](bugs/late-returned-write-throttles-idle-node.md)
+- [A pipelined `MGET` sees an earlier state than the command before it](bugs/later-mget-sees-earlier-state.md)
 - [A lexical range selects the wrong members if scores differ](bugs/lexical-range-selects-wrong-members.md)
 - [Libraries do not know the keys of Onetrip's own commands](bugs/libraries-miss-keys-of-own-commands.md)
 - [Libraries reorder bare commands, or run them unguarded](bugs/libraries-reorder-or-unguard-bare-commands.md)
@@ -353,6 +365,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A write's duplicate got another result than its first attempt](bugs/limit-error-leaves-token-open.md)
 - [Three commands within the documented limits were refused](bugs/limits-refuse-documented-commands.md)
 - [Listings were refused at a site with a node down](bugs/listing-cut-takes-two-attempts.md)
+- [`KEYS` and `DBSIZE` are refused when a partition is retired](bugs/listings-are-refused-at-retirement.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
 - [A deadline on a key of about 4 KiB halts the replicas](bugs/long-key-deadline-halts-replicas.md)
@@ -401,7 +414,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Pipelined transactions that only publish are refused](bugs/pipelined-publications-are-refused.md)
 - [A connection's reads went backwards, or missed its earlier write](bugs/pipelined-reads-out-of-order.md)
 - [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
-- [The processor count ignores a resize](bugs/processor-count-ignores-resize.md)
+- [The processor count ignored a resize](bugs/processor-count-ignores-resize.md)
 - [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
 - [A read-only transaction across partitions is not local](bugs/read-only-transaction-is-not-local.md)
@@ -443,6 +456,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A restore kept the tokens of writes that the backup lacks](bugs/restore-keeps-tokens-of-absent-writes.md)
 - [A restored copy of a log counts as verified](bugs/restored-log-counts-as-verified.md)
 - [A restored runtime directory hid an old disk](bugs/restored-runtime-directory.md)
+- [A user with key patterns gets "aborted" for a write that then commits](bugs/restricted-observer-gets-aborted.md)
 - [A user with key patterns can abort another user's write](bugs/restricted-user-aborts-foreign-write.md)
 - [A user with key patterns could use any channel](bugs/restricted-user-accesses-any-channel.md)
 - [A resumed import exited 0 without some keys](bugs/resumed-import-omits-keys.md)
@@ -451,6 +465,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A replica that served again returned a request without end](bugs/returned-request-loops.md)
 - [A stale read was refused behind a returned write](bugs/returned-write-refuses-stale-read.md)
 - [A returning site retires a replica that has recovered](bugs/returning-site-retires-recovered-replicas.md)
+- [rq's transactions exceed the limits](bugs/rq-exceeds-transaction-limits.md)
+- [rq fails a successful job that has about 75 dependents or more](bugs/rq-restarts-enqueueing-dependents.md)
 - [`safe-to-stop` approved a needed voter](bugs/safe-to-stop-approves-needed-voter.md)
 - [`safe-to-stop --wait` did not wait for a reconfiguration](bugs/safe-to-stop-ignores-reconfiguration.md)
 - [`safe-to-stop` overstated the margin with cut links](bugs/safe-to-stop-overstates-margin.md)
@@ -475,9 +491,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A seal that contradicts every site names no cause](bugs/seal-contradicts-every-site.md)
 - [A seat map's read and a pipeline of expiries timed out](bugs/seat-map-read-times-out.md)
 - [A test expected `STALEGET` to show its own write](bugs/seat-map-test-reads-own-write.md)
+- [Service resumed late after pauses of a whole partition](bugs/service-resumes-late-after-pauses.md)
 - [A settlement during a restore dropped a refund](bugs/settlement-during-restore-drops-refund.md)
 - [A silent site stayed live for up to 1.25 s](bugs/silent-site-stays-live.md)
 - [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
+- [After a reboot with clocks ahead, a slot move dropped a long token](bugs/slot-move-after-wrong-boot-repeats-long-token.md)
 - [Pipelined commands across slots failed while slots moved](bugs/slot-move-fails-pipelined-transactions.md)
 - [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
 - [A backlog of scripts took quadratic time to order](bugs/slot-queues-take-quadratic-time.md)
@@ -551,6 +569,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`](bugs/upgrade-breaks-cluster-client-scan.md)
 - [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
 - [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)
+- [An upgrade stalled after a restore was refused for its cluster version](bugs/upgrade-stalls-after-refused-restore.md)
 - [A restore or import never finished over 20 Mbit/s](bugs/upload-fails-on-slow-link.md)
 - [Tokens with many retentions made memory grow without bound](bugs/varied-token-retention-exceeds-memory.md)
 - [With a varying source address, ioredis lost its `WATCH` at shard addresses too](bugs/varying-source-address-loses-watch.md)
@@ -561,7 +580,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A `WATCH` behind a full pipeline aborted an unrelated transaction](bugs/watch-behind-full-pipeline-aborts-transaction.md)
 - [Pipelined WATCHes had plain commands refused](bugs/watches-refuse-later-commands.md)
 - [A blocking read of many streams stalls its replica](bugs/wide-blocking-read-stalls-replica.md)
+- [The wider margin of rule 7 refuses retries on long, lossy links](bugs/wider-margin-refuses-retries.md)
 - [A burst of writes restarts a snapshot transfer](bugs/write-burst-restarts-transfer.md)
+- [A restore to a time had a write that was sent after that time](bugs/write-is-dated-before-its-request.md)
 - [Writes overtook the steps that copy a collection's pages](bugs/writes-overtake-copied-pages.md)
 - [One wrong clock made a restore lose all later writes](bugs/wrong-clock-dates-followed-changes.md)
 - [A node with a faulty clock failed writes that another site could serve](bugs/wrong-clock-fails-own-writes.md)
