@@ -14,8 +14,20 @@ func RunWithoutEffect(state State, now order.Timestamp, payload []byte) {
 	if err == nil && x.program.hasInvocation && x.program.validateProgram(payload) == nil {
 		x.version = payload[0] >> 4 // It selects the commands and the limits.
 		x.fetchProgramEntries()
-		x.runDiscardingReply()
+		if x.evaluateGuards() {
+			x.runDiscardingReply()
+		}
 	}
+}
+
+// evaluateGuards reports whether Execute would reach the instructions: the token has no record, and each WATCH and CHECK holds.
+func (x *executor) evaluateGuards() bool {
+	if x.program.tokenKey != nil {
+		if _, isStored := x.findStoredToken(); isStored {
+			return false
+		}
+	}
+	return x.evaluateWatches() && x.evaluateChecks()
 }
 
 // runDiscardingReply runs the instructions, and does not commit them.

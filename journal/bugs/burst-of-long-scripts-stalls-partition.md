@@ -26,3 +26,18 @@ More of such a burst gets `-OVERLOADED`: 62 and 118 of the first row's scripts s
 
 **Tests.** `partition.TestScriptThatBecomesLongStallsNoPartition` now submits real scripts. Its first version had only `return 1` and assumed a duration, so only a reservation of the worst case could pass it, which
 `TestAdmissionReservesTheMeasuredCostOfAScript` forbids. `TestReserveIsChargedTheCostThatAStartAdds`, `TestSamplingReturnsToItsIntervalAfterAnUnderestimate` and `command.TestRunWithoutEffectToleratesOutdatedAndMissingRows` cover the parts.
+
+## The timed run ignored guards
+
+**Found by** a model that reviewed the fix, before its release.
+
+**Symptom.** 150 connections sent a script of 300,000 iterations four times a second, behind a `CHECK` that failed or a token that was used. The script never had to run, yet 18% to 81% of them got `-OVERLOADED`,
+and the median latency was over 1 s instead of 0.13 s. Three sites 100 ms apart shared busy cores; there were two runs of each guard.
+
+**Cause.** The timed run skipped the token, the watches and the checks. Each sample was then far above the mean of the real executions, so every command was timed and charged.
+
+**Fix.** The timed run stops where the execution would. No command was then refused, in one run of each guard.
+
+**Cost.** A script is not timed while its guard fails on the rows in memory, which lag the execution. That includes a `WATCH` of the last few milliseconds.
+
+**Test.** `command.TestRunWithoutEffectStopsAtAFailedGuard`.
