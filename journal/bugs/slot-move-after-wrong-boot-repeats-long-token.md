@@ -31,6 +31,6 @@ A long token in the expiry index starts its retention again. A resumed move copi
 
 ## Tests
 
-`TestLongTokenSurvivesSlotMoveAfterRebootWithClocksAhead`, `TestMovedLongTokenIsDroppedAfterItsRetention` and `nodesim.TestResizeAfterRebootWithClocksAheadKeepsLongToken`. The run on real processes passes with the token in either partition.
+`TestLongTokenSurvivesSlotMoveAfterRebootWithClocksAhead`, `TestMovedLongTokenIsDroppedAfterItsRetention` and `nodesim.TestResizeAfterRebootWithClocksAheadKeepsLongToken`. The first draft of the last one passed without the shift, since the expiry index kept its token, so its destination now has no bound. The run on real processes passes with the token in either partition.
 
 `TestMovedLongTokenDelaysTokensOnlyToItsHorizon` wrote a horizon for one slot, which was not the token's, and expected the clock to follow it. That is the second case, so it now writes one for each slot, as a move does.

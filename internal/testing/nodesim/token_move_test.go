@@ -19,9 +19,8 @@ func TestResizeAfterRebootWithClocksAheadKeepsLongToken(t *testing.T) {
 				p.requireFirstReply(m, "-2", payment...)
 				p.scenario.TokenRetention = stepSettlingDuration
 				rebootWithSkew(clockStep, p.ListMachines()...)
-				for _, key := range storedKeys {
-					p.waitForReply(m, "1", "ONCE", "visit", "INCR", "visits{"+key+"}")
-				}
+				// The source gets horizons. The destination gets no bound, so a moved token keeps its compact row.
+				p.waitForReply(m, "1", "ONCE", "visit", "INCR", "visits{"+storedKeys[1]+"}")
 				time.Sleep(2 * stepSettlingDuration)
 				change := p.buildChange()
 				change.Target.PartitionCount = 1
