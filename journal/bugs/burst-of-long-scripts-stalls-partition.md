@@ -23,6 +23,7 @@ Three sites 130 ms apart shared four cores. The other writes are 80 `SET`s over 
 More of such a burst gets `-OVERLOADED`: 62 and 118 of the first row's scripts succeeded, against 450. The effect on throughput was not measured.
 
 **What remains.** A cost that depends on rows which only the disk has is not seen, nor is that of a transaction across partitions. Each site admits its own 13.
+The expected failure for transactions is `partition.TestScriptAcrossPartitionsThatBecomesLongStallsNoPartition`. Admission starts all of its 480 pieces, or 2.4 s at an assumed 5 ms each. It executes none, so it shows the cause and not the `-UNKNOWN`.
 
 **Tests.** `partition.TestScriptThatBecomesLongStallsNoPartition` now submits real scripts. Its first version had only `return 1` and assumed a duration, so only a reservation of the worst case could pass it, which
 `TestAdmissionReservesTheMeasuredCostOfAScript` forbids. `TestReserveIsChargedTheCostThatAStartAdds`, `TestSamplingReturnsToItsIntervalAfterAnUnderestimate` and `command.TestRunWithoutEffectToleratesOutdatedAndMissingRows` cover the parts.

@@ -37,3 +37,4 @@ One pipeline that alternates writes with more than about three `KEYS` or `DBSIZE
 ## Tests
 
 `nodesim.TestListingsBetweenWritesAreAnsweredWithin4Seconds`, `TestSharedConnectionWithListingsIsAnsweredWithin4Seconds` and `server.TestLateListingsAreConfinedOrRefused`.
+The expected failure for the [refusals](#cost) is `nodesim.TestPipelineOfAlternatingWritesAndListingsGetsNoError`: 7 of 20 commands get `-OVERLOADED`, with `KEYS` as with `DBSIZE`.

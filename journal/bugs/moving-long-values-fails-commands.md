@@ -42,3 +42,4 @@ Values that are overwritten with new bytes have no short delta, so over about 1 
 The destination cannot tell why an import is late, so it also answers `-OVERLOADED` if the source has lost its majority after the fence.
 
 **Test.** `nodesim.TestLongPauseOfAMovingSlotGivesOnlyOverloaded`. Without the second fix it has 5 `-UNKNOWN`, and without the third 17 `-NOQUORUM`.
+The expected failure for the pause itself is `nodesim.TestMovingSlotWithOverwrittenLongValuesFailsNoCommand`: at 1.5 MB a round trip of 600 ms, 49 or 50 of 650 writes get `-OVERLOADED` in five seeds.

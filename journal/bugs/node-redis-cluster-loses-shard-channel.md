@@ -11,5 +11,7 @@ from the former master and subscribes once at the new one, which fails without a
 **Fix.** While no node serves, each shows the topology of the nodes that it reaches, which is that from before the outage. The router's link tells a neighbour without a majority from a dead one.
 
 **What remains.** The library still subscribes only once if its master really changes during an outage: when that node stops, or in the moment between two nodes' loss of their majority.
+`clients.TestNodeRedisClusterKeepsShardChannelIfMasterStopsDuringOutage` is the expected failure. It showed in 3 of 3 runs that outlasted the library's topology refresh by 4 s.
+The channel survived one run that healed 6 s after the kill, and two runs with the kill and no outage.
 
 **Tests.** `clients.TestNodeRedisClusterKeepsShardChannelAfterOutage` runs the library through an outage of 15 s, and `server.TestMasterIsUnchangedWhileNoNodeOfSiteServes` checks the topology.
