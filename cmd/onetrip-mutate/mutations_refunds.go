@@ -55,7 +55,7 @@ var refundMutations = []mutation{
 		"command.TestTransactionWithAnUnknownTimeLeavesNoRecord"},
 	{"rule T10: the sweep removes a counter before an unsettled hold", "command/unbound_order.go",
 		"rowformat.FindFirstRow(index, from, to) == nil", "rowformat.FindFirstRow(index, from, to) != nil",
-		"command.TestUnsettledHoldDoesNotRecreateALaterCounter"},
+		"command.TestUnsettledHoldDoesNotRecreateALaterCounterUnderClusterVersion1"},
 	{"rule T10: the sweep of a later hold removes a counter before an unsettled hold", "command/unbound_order.go",
 		"counter.IsExpired(stored.Deadline)", "counter.IsExpired(0)",
 		"command.TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold"},

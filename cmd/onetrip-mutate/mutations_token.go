@@ -25,7 +25,7 @@ var tokenMutations = []mutation{
 		"command.TestOpenIntervalExpiresNothingEarly"},
 	{"token bound: it drops a token above its horizon", "storage/rowformat/token_bound.go",
 		" && token.CreatedAt <= l.CreatedAt", "",
-		"command.TestBoundKeepsATokenAboveItsHorizon"},
+		"command.TestBoundKeepsATokenAboveItsHorizonUnderClusterVersion1"},
 	{"token bound: RESOLVE ignores its horizon", "command/token.go",
 		"order.Milliseconds(x.getTokenBound().GetDiscardBound().CreatedAt)", "0",
 		"command.TestResolveGivesOneReplyWithAndWithoutTheExpiredRecord"},

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const unknownTimeReply = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix
@@ -273,6 +274,11 @@ func expireUnsettledHold(t *testing.T, sweepDelay time.Duration) string {
 		database.runScript("advance 1s")
 	}
 	return database.runLine("MGET {s}hold {s}stock")
+}
+
+func TestUnsettledHoldDoesNotRecreateALaterCounterUnderClusterVersion1(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
+	TestUnsettledHoldDoesNotRecreateALaterCounter(t)
 }
 
 func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {

@@ -103,6 +103,11 @@ func discardDroppedTokens(state *commandtest.State) (discardedCount int) {
 	return discardedCount
 }
 
+func TestBoundKeepsATokenAboveItsHorizonUnderClusterVersion1(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
+	TestBoundKeepsATokenAboveItsHorizon(t)
+}
+
 func TestBoundKeepsATokenAboveItsHorizon(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("ONCE old INCR a\nadvance 2h")
