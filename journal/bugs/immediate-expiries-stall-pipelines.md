@@ -39,4 +39,4 @@ In the node simulator, seven sites with 500 operations a second each had 2,461 a
 
 **Tests.** `replica.TestEverySiteObservesAVoidedWrite`, `replica.TestRetryObservesThePendingWritesOnItsKeysOnce`, `partition.TestRetriedPipelineDeclaresABoundedNumberOfConcurrentCounters` and `partition.TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites`.
 The second fix has `nodesim.TestPipelinedHoldsAndImmediateExpiriesOfAllSitesGetNoError` and `command.TestSlotWideImmediateExpiryNeedsNoCounterKeyFromClusterVersion2`.
-Those replace the expected failure `TestUnseenCountersCostAPipelineOneRetry`. Its state machine accepted no slot key and no dry run, so no fix could pass it. It asked for one retry, where the product needs up to two.
+`replica.TestUnseenCountersCostAPipelineOneRetry` is still expected to fail: it asks for one retry, and the product needs up to two. It was deleted with that fix, and [restored](../reviews/outage-fixes.md#changed-tests) with a state machine that accepts a slot key.

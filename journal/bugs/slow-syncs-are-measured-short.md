@@ -15,7 +15,7 @@ and nearly all behind an unknown write on their key. That costs nothing.
 
 The test's check for no failure other than a refusal after 4 s was wrong: it counted the commands that the load cannot send while no sale opens. It now subtracts those, and passes.
 
-The writes in flight at the onset still get `-UNKNOWN`, 37 to 72 in those seeds. Nearly all later ones are refused while the syncs are slow.
+The writes in flight at the onset still get `-UNKNOWN`, 37 to 72 in those seeds. Nearly all later ones are refused while the syncs are slow. Expected to fail: `TestOnsetOfSlowSyncsGivesOnlyOverloadRefusals`.
 
 ## Late replies after a full restart
 
