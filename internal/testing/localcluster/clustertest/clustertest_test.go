@@ -2,10 +2,13 @@ package clustertest
 
 import (
 	"errors"
+	"net"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -20,6 +23,24 @@ func TestReservePortsReturnsDisjointRanges(t *testing.T) {
 			}
 			isReserved[port] = true
 		}
+	}
+}
+
+func TestWaitForFreeBlockWaitsUntilReleaseOrTimeout(t *testing.T) {
+	const blockCount, releasedBlock = 10, 7
+	for releaseDelay, expectedErr := range map[time.Duration]error{time.Minute: nil, 2 * reservationTimeout: syscall.EADDRINUSE} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			block, _, err := waitForFreeBlock(blockCount, func(block int) (net.Listener, error) {
+				if block != releasedBlock || time.Since(startTime) < releaseDelay {
+					return nil, syscall.EADDRINUSE
+				}
+				return new(net.TCPListener), nil
+			})
+			if !errors.Is(err, expectedErr) || err == nil && block != releasedBlock {
+				t.Errorf("with releaseDelay %v the result is block %d, %v; expected block %d, %v", releaseDelay, block, err, releasedBlock, expectedErr)
+			}
+		})
 	}
 }
 
