@@ -1,0 +1,34 @@
+# A pipeline of chained reads and writes is slow, or refused
+
+**Open.** **Found by** a model that traced the failures of `faults.TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` on busy machines. It is a regression since 05be01f4.
+
+## Symptom
+
+One of that test's clients pipelines `MGET k[i] k[i+1]` and `INCR k[i]` for 200 keys. Its first pipeline gets `-OVERLOADED` after 2.5 s.
+The test's other writer, at the same node, is then refused too. Neither the slot move nor the bulk load is needed, and data on tmpfs changes nothing.
+
+That pipeline alone, at 3 sites of 4 nodes. The processes shared four cores with about a third of the time stolen, and ran the scheme `advance-close`:
+
+| Pairs | 05be01f4, processes | Now, processes | Now, simulated, longer links |
+| --- | --- | --- | --- |
+| 10 | 19 to 26 ms | 35 to 99 ms | 69 ms |
+| 50 | 20 to 23 ms | 104 to 342 ms | 88 ms |
+| 100 | 20 to 24 ms | 1.0 to 1.4 s | 426 ms |
+| 200 | 23 to 47 ms | 1.9 s or more, or refused | 1.2 to 1.4 s |
+| 400 | | | refused |
+
+## Cause
+
+The `INCR` makes the router repeat the unanswered `MGET` as a transaction (`repeatConnectedReads`). By its diff, 6231a20e probably introduced that for this pipeline; it was not bisected.
+Each of these transactions shares a key with the next, so one that needs another round takes its successors with it.
+
+In a simulated run of 200 pairs, 384 pieces were assigned 2,336 times, in up to 11 rounds. `assignPiece` failed 98 times, all in the first four rounds and never for lateness.
+The first twelve failures all had interleaved predecessors. Why they failed, and what voids the later rounds, is not known.
+
+Most refusals are timeouts in `expireRequests` with `isQueuedBehindPieces`. The connection then refuses its unsubmitted input in `refuseIfOverloaded`.
+
+## Possible fixes
+
+Neither was attempted. The replica could avoid those further rounds, or the router could delay the write until the read is answered.
+
+**Test.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` requires 200 pairs to pass, and has an expected failure at 600.
