@@ -17,7 +17,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/mixedload"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -25,8 +24,6 @@ import (
 const (
 	// datingMargin bounds the error of the time that a node gives a write.
 	datingMargin = 50 * time.Millisecond
-	// documentedDatingMargin is the margin that docs/backup-reference.md advises. It must hold although datingMargin has a known issue.
-	documentedDatingMargin = time.Second
 	// inputLogDelay bounds the time from the execution of a transaction to the sync of its inputs (rule X25).
 	inputLogDelay = 100 * time.Millisecond
 	noEndTime     = time.Duration(math.MaxInt64)
@@ -74,23 +71,15 @@ func TestBackupsUnderMixedLoadKeepTheirPromises(t *testing.T) {
 		cases = append(cases, r.salvageSurvivors(lossTime, lostIndex))
 		transfers.Wait()
 		t.Log(history.FormatSummary())
-		var datingError error
 		for _, restored := range cases {
 			r.restoreIntoEmptiedCluster(restored.directory, restored.until)
 			state, err := r.load.ReadRestoredState()
-			if err == nil && restored.until != nil {
-				datingError = history.CheckRestoredState(state, restored.promise)
-				restored.promise.EndTime += documentedDatingMargin - datingMargin
-			}
 			if err == nil {
 				err = history.CheckRestoredState(state, restored.promise)
 			}
 			if err != nil {
 				t.Errorf("check of %s: %v", restored.name, err)
 			}
-		}
-		if datingError != nil && !t.Failed() {
-			knownissue.ExpectFailure(t, func() error { return datingError })
 		}
 	})
 }
