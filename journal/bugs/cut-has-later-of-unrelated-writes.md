@@ -43,3 +43,9 @@ The next sends that replica its request and its release through that peer, with 
 | `restore --until` | Two unrelated writes exchange no message, so only the nodes' clocks can order them afterwards. Each write would have to wait for the clocks' uncertainty, or for every other partition |
 
 **Tests.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` and `TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite`.
+The remaining cases have these expected failures, in the table's order. The first covers the repeated cut, and not a site whose clock is behind.
+
+- `TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites`
+- `TestBackupCutHasAPrefixOfWritesIfALinkFailsBetweenAttempts`
+- `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1`
+- `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`

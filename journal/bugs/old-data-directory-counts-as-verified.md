@@ -33,3 +33,4 @@ The search lists the runtime directory once for each start. Two cases are beyond
 or it ran there for a node without any replica, whose vote file names no node.
 
 **Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`. `TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan` has the sequences of releases.
+`TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere` is the expected failure for a node without any replica.

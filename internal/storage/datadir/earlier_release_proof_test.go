@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -63,4 +65,29 @@ func TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The directories have no store, so the only proof is that of the vote on the membership.
+func TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere(t *testing.T) {
+	const bootstrap, voteDigest, first, second = 7, 9, "/first", "/second"
+	checkReturn := func(isEarlierRelease bool) error {
+		options := Options{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}, Logger: slog.New(slog.DiscardHandler)}
+		var lineages []uint64
+		for _, run := range []directoryRun{{first, false}, {second, isEarlierRelease}, {first, false}} {
+			d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: first}
+			testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.Path, 0o700))
+			if !run.isEarlierRelease {
+				testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
+			}
+			vote, err := d.Memory.OpenVote(d.Path, voteDigest)
+			testutil.RequireNoError(t, err)
+			lineages = append(lineages, vote.GetLineage())
+		}
+		if lineages[2] == lineages[0] {
+			return errors.New("the vote in /first has kept its lineage after a run on /second; expected a new one")
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkReturn(false))
+	knownissue.ExpectFailure(t, func() error { return checkReturn(true) })
 }

@@ -6,18 +6,20 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// checkCutsHavePrefixes reads cuts through coordinator, while one client of m alternately increments a key of each partition.
+// checkCutsHavePrefixes calls readCut with coordinator, while one client of m alternately increments a key of each partition.
 // Any prefix of its writes has counts that differ by at most one.
-func (p procedure) checkCutsHavePrefixes(coordinator, m *Machine) (violation error) {
+func (p procedure) checkCutsHavePrefixes(readCut clusterReader, coordinator, m *Machine) (violation error) {
 	for _, key := range counterKeys {
 		p.waitForReply(m, "OK", "SET", key, 0)
 	}
@@ -34,7 +36,7 @@ func (p procedure) checkCutsHavePrefixes(coordinator, m *Machine) (violation err
 	})
 	for index := 0; index < 20 && violation == nil; index++ {
 		time.Sleep(time.Duration(index) * 17 * time.Millisecond)
-		values, err := readNewCut(p.t.Context(), coordinator)
+		values, err := readCut(p.t.Context(), coordinator)
 		testutil.RequireNoError(p.t, err)
 		first, _ := strconv.Atoi(fmt.Sprint(values[counterKeys[0]]))
 		if second, _ := strconv.Atoi(fmt.Sprint(values[counterKeys[1]])); first == 0 || first != second && first != second+1 {
@@ -51,10 +53,15 @@ func TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) 
 		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
 			runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 				p.restartSecondPartition(skew)
-				testutil.RequireNoError(t, p.checkCutsHavePrefixes(p.Sites[0][0], p.Sites[0][0]))
+				testutil.RequireNoError(t, p.checkCutsHavePrefixes(readNewCut, p.Sites[0][0], p.Sites[0][0]))
 			})
 		})
 	}
+}
+
+// setFirstSiteLinkCut cuts or restores the link between site 0 and site.
+func (p procedure) setFirstSiteLinkCut(site int, isCut bool) {
+	p.ChangeLinks(func(from, to int) bool { return min(from, to) == 0 && max(from, to) == site }, func(link *simnet.Condition) { link.IsCut = isCut })
 }
 
 // The coordinating node has no link to the client's site, whose replicas serve through a relay.
@@ -62,8 +69,56 @@ func TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite(t *testing.T) {
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
 		p.restartSecondPartition(380 * time.Millisecond)
 		time.Sleep(settlingDuration)
-		p.ChangeLinks(func(from, to int) bool { return min(from, to) == 0 && max(from, to) == 1 }, func(link *simnet.Condition) { link.IsCut = true })
+		p.setFirstSiteLinkCut(1, true)
 		time.Sleep(settlingDuration)
-		testutil.RequireNoError(t, p.checkCutsHavePrefixes(p.Sites[0][0], p.Sites[1][0]))
+		testutil.RequireNoError(t, p.checkCutsHavePrefixes(readNewCut, p.Sites[0][0], p.Sites[1][0]))
+	})
+}
+
+// The first attempt finds a relay only for site 1. The link to the client's site fails before the second.
+func TestBackupCutHasAPrefixOfWritesIfALinkFailsBetweenAttempts(t *testing.T) {
+	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+		p.restartSecondPartition(380 * time.Millisecond)
+		time.Sleep(settlingDuration)
+		p.setFirstSiteLinkCut(1, true)
+		readCutDuringLinkFailure := func(ctx context.Context, m *Machine) (map[string]any, error) {
+			time.Sleep(settlingDuration)
+			defer p.setFirstSiteLinkCut(2, false)
+			time.AfterFunc(700*time.Millisecond, func() { p.setFirstSiteLinkCut(2, true) })
+			return readNewCut(ctx, m)
+		}
+		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readCutDuringLinkFailure, p.Sites[0][0], p.Sites[2][0]) })
+	})
+}
+
+// A transaction steps the clock of partition 0 to that of partition 1. If it splits the first attempt, partition 2 reaches
+// the common timestamp of the second clockGap after them. That depends on the transaction's delay, so each cut has another.
+func TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites(t *testing.T) {
+	const clockGap = 1800 * time.Millisecond
+	runBootstrappedProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
+		skew, delay := time.Duration(0), 250*time.Millisecond
+		readCutDuringTransaction := func(ctx context.Context, m *Machine) (map[string]any, error) {
+			skew, delay = skew+clockGap, delay-10*time.Millisecond
+			p.restartSecondPartition(skew)
+			time.Sleep(settlingDuration)
+			var writer sync.WaitGroup
+			writer.Go(func() {
+				time.Sleep(delay)
+				p.runCommand(m, "MSET", partitionTags[0], "sold", partitionTags[1], "sold")
+			})
+			values, err := readNewCut(ctx, m)
+			writer.Wait()
+			p.waitForReply(m, "OK", "MSET", partitionTags[0], "sold", partitionTags[1], "sold", partitionTags[2], "sold") // This aligns the three clocks.
+			return values, err
+		}
+		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readCutDuringTransaction, p.Sites[0][0], p.Sites[0][0]) })
+	})
+}
+
+func TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1(t *testing.T) {
+	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.bootstrapWithVersion(1)
+		p.restartSecondPartition(350 * time.Millisecond)
+		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readNewCut, p.Sites[0][0], p.Sites[0][0]) })
 	})
 }
