@@ -36,7 +36,7 @@ No message, file or execution changes, so nothing needs cluster version 2.
 
 ## Leads
 
-Both are by reasoning only.
+Both were by reasoning only. Scripted tests have since reproduced [the first](../bugs/suspended-piece-refuses-writes-after-late-clocks.md) and [the second](../bugs/read-misses-predecessor-of-unknown-write.md), which is fixed.
 
 - A suspended piece of an earlier epoch sets `minDeadline`. If all nodes restart with clocks far behind while its partner is down, its partition may refuse writes on every key.
 - `computeLastCommandTime` ignores a pending write of an ended stream whose timestamp is after the deadline. A later read could miss that write on its second key, although it precedes the one that timed out.

@@ -88,12 +88,12 @@ func (r *Replica) computeLastCommandTime(e *epoch) (last order.Timestamp) {
 			}
 			last = max(last, r.epochs.getEpoch(e.number+1).computeSwitchLimit(learnedTimestamp).Add(deadlineMargin))
 		}
-		// In its other partitions, a piece follows the commands that are sent until its timestamp.
+		// On its other keys and in its other partitions, a pending proposal can follow the commands that are sent until its timestamp.
 		for _, p := range slices.Backward(s.proposals) {
 			if p.timestamp.Add(deadlineMargin) <= max(last, r.now.Timestamp) {
 				break
 			}
-			if p.isPiece && p.isPending() {
+			if p.isPending() {
 				last = p.timestamp.Add(deadlineMargin)
 			}
 		}
