@@ -25,3 +25,7 @@ After a burst of 60, a node writes one batch a second, of at most five records. 
 The first failure of each host in a minute still has its own record.
 
 Tests: `TestReplicatedSettingIsAuditedBeforeItsProposal`, `TestRepeatedFailedLoginIsAuditedBeforeItsReply`, `TestEachFailedLoginIsWrittenBeforeItsReply`, `TestFloodOfFailedLoginsTakesBoundedRecords`.
+
+## What remains
+
+These waits end when the record is in the queue of log lines, which [can still lose it](log-queue-loses-audit-records.md).
