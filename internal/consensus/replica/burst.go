@@ -7,9 +7,9 @@ import (
 )
 
 // A burst of requests queues on the links. The measured delays show that only a round trip later, when the voters have
-// rejected its last time bounds. None of this affects safety. See journal/burst-outdates-its-time bounds.md.
+// rejected its last time bounds. None of this affects safety. See journal/bugs/burst-outdates-its-stamps.md.
 
-// A flush starts a burst if its requests take more than 1/burstBudgetDivisor of the links' budget.
+// A flush proposes requests for 1/burstBudgetDivisor of the links' budget. More than that start a burst.
 const burstBudgetDivisor = 4
 
 // DetectBurst runs between Submit and Step. It reports whether the submitted requests have raised GetBurstMargin.

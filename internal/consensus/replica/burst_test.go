@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -20,5 +21,26 @@ func TestOnlyABurstThatQueuesRaisesTheTimeBoundsMargin(t *testing.T) {
 		a.monotonic += MaxLinkDelay
 		a.sendTo()
 		requireCondition(t, a.GetBurstMargin() == 0, "the margin has ended after MaxLinkDelay")
+	}
+}
+
+func TestBurstIsProposedInFractionsOfTheSendBudget(t *testing.T) {
+	const budget, payloadBytes, requestCount = 40_000, 1000, 30
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.getSendBudget = func(knowledge.Site) int { return budget }
+	exchangeMessages(a, b, c)
+	initialCount := a.counters.Proposals
+	for range requestCount {
+		a.submitRequest(strings.Repeat("x", payloadBytes))
+	}
+	a.sendTo(b, c)
+	if count, limit := int(a.counters.Proposals-initialCount), budget/burstBudgetDivisor/payloadBytes; count == 0 || count > limit {
+		t.Errorf("the first flush has %d proposals, expected 1 to %d", count, limit)
+	}
+	for range burstBudgetDivisor - 1 {
+		a.sendTo(b, c)
+	}
+	if count := a.counters.Proposals - initialCount; count != requestCount {
+		t.Errorf("%d flushes have %d proposals, expected %d", burstBudgetDivisor, count, requestCount)
 	}
 }

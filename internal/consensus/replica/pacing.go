@@ -33,6 +33,9 @@ func (r *Replica) getIssueBudget(isForRequests bool) int {
 		if r.isLinkFull(site) || isForRequests && r.hasUsedDelegateShare(site) {
 			return 0
 		}
+		if isForRequests { // A message arrives only as a whole, and a link's entire budget can take longer than the close slack.
+			return -max(p.linkBudget/burstBudgetDivisor, minIssueBudget)
+		}
 		return -max(p.linkBudget, minIssueBudget)
 	})
 }
