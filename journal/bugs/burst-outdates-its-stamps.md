@@ -30,3 +30,5 @@ Seeds 1 to 8 pass. In the two that had failed, the neighbour's slowest write tak
 **Cost.** A burst above a quarter of the budget takes up to four times as many flushes. This was not timed on real processes.
 
 **Test.** `replica.TestBurstIsProposedInFractionsOfTheSendBudget`.
+
+The shifted schedule makes seed 1 of `TestSlowestSiteCommitsDuringABulkLoadElsewhere` fail, with five `-OVERLOADED` in the second after a planned switch. That open bug shows in 2 of seeds 1 to 20 with this fix, and in 1 of seeds 1 to 8 without it.
