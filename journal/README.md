@@ -164,6 +164,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [What the fixes after 05be01f4 cost together](reviews/cost-of-the-fixes-after-05be01f4.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
 - [Review of the fixes of deadlines and clocks](reviews/deadlines-and-clocks.md)
+- [Review of deltas in slot moves, timed scripts and transactions of 8,192 keys](reviews/deltas-sampling-and-wide-transactions.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
@@ -183,6 +184,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the fixes of salvage, change logs, import and disk proofs](reviews/operator-tool-fixes.md)
 - [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
 - [Review of the order after `-UNKNOWN`](reviews/order-after-unknown.md)
+- [Review of the fixes of outages](reviews/outage-fixes.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Raised bounds and weak tests](reviews/raised-bounds.md)
@@ -240,6 +242,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
 - [Carts get -NOQUORUM although every partition has a majority](bugs/carts-get-noquorum-with-a-majority.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
+- [A pipeline of chained reads and writes is slow, or refused](bugs/chained-reads-are-refused.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
 - [A waiter that has closed still pops](bugs/closed-waiter-pops-member.md)
@@ -355,6 +358,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Nodes of a large site named different masters](bugs/large-site-keeps-old-topology.md)
 - [A node of a large site named a dead master](bugs/large-site-names-dead-master.md)
 - [One token made every backup fail](bugs/large-token-blocks-backups.md)
+- [Commands that arrive late make a healthy replica refuse new ones](bugs/late-arrivals-start-shedding.md)
 - [One late command made an idle node refuse other clients](bugs/late-command-throttles-idle-node.md)
 - [A write that was returned late throttled an idle node](bugs/late-returned-write-throttles-idle-node.md)
 - [A pipelined `MGET` sees an earlier state than the command before it](bugs/later-mget-sees-earlier-state.md)
@@ -368,6 +372,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`KEYS` and `DBSIZE` are refused when a partition is retired](bugs/listings-are-refused-at-retirement.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
+- [The queue of log lines loses audit records](bugs/log-queue-loses-audit-records.md)
 - [A deadline on a key of about 4 KiB halts the replicas](bugs/long-key-deadline-halts-replicas.md)
 - [A pipeline on long values was refused by the node that had just written them](bugs/long-values-lose-their-recorded-size.md)
 - [A pipeline of writes on another node's long values was refused](bugs/long-values-of-another-node.md)
@@ -414,9 +419,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Pipelined transactions that only publish are refused](bugs/pipelined-publications-are-refused.md)
 - [A connection's reads went backwards, or missed its earlier write](bugs/pipelined-reads-out-of-order.md)
 - [One write made a pipeline of reads time out](bugs/pipelined-reads-retry-one-at-a-time.md)
+- [The test of the predicted latency failed on a busy machine](bugs/prediction-test-measures-host-delay.md)
 - [The processor count ignored a resize](bugs/processor-count-ignores-resize.md)
 - [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
+- [A read missed the predecessor of a write that had timed out](bugs/read-misses-predecessor-of-unknown-write.md)
 - [A read-only transaction across partitions is not local](bugs/read-only-transaction-is-not-local.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
 - [An MGET across partitions was no snapshot](bugs/reads-across-partitions-were-no-snapshot.md)
@@ -533,10 +540,12 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A subscriber's patterns stall publishers](bugs/subscriber-patterns-stall-publishers.md)
 - [A script's check of a subscription made old and new replicas differ](bugs/subscription-check-in-script-split-replicas.md)
 - [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
+- [A suspended piece made its partition refuse all writes, after a reboot with late clocks](bugs/suspended-piece-refuses-writes-after-late-clocks.md)
 - [A suspended piece waits for itself after a snapshot](bugs/suspended-piece-waits-for-itself.md)
 - [The systemd unit disabled local reads](bugs/systemd-unit-disables-local-reads.md)
 - [Concurrent takeovers of one hold timed out](bugs/takeovers-of-a-hold-time-out.md)
 - [The in-memory test disk deadlocks in `Clone`](bugs/test-disk-deadlocks-in-clone.md)
+- [A test failed with "none of 100 port blocks is free"](bugs/tests-exhaust-port-blocks.md)
 - [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
 - [The token index exceeds `cache_bytes`](bugs/token-index-exceeds-cache.md)
 - [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)

@@ -53,7 +53,13 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	if now >= a.nextExpiryTime {
 		a.nextExpiryTime = now + expiryInterval
-		a.queue.expireSubmissions(now, a.getMaxWait(now), recordAndShed)
+		maxWait := a.getMaxWait(now)
+		a.queue.expireSubmissions(now, maxWait, func(expired *submission) {
+			if now-expired.arrivalTime >= maxWait { // Otherwise it has used up its time elsewhere, which shows no overload here.
+				a.recordShedding(now)
+			}
+			shed(expired)
+		})
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
 		if !a.queue.serveNext(now, a.pacer.canStart, chargeAndStart) {

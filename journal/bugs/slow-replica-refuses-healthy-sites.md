@@ -16,5 +16,4 @@ Ignoring its delay would let its backlog grow without bound. Letting it leave wo
 each replaces `-OVERLOADED` by a risk of `-NOQUORUM` while a majority can talk.
 Expected to fail: `TestStarvedReplicaOfThreeRefusesNoCommandElsewhere`.
 
-`TestSlowestSiteCommitsDuringABulkLoadElsewhere` has the same three sites, and fails in seed 15 of 1 to 24. Three commands of the slow site get `-OVERLOADED` in the second after a planned switch,
-which that site learns while it is over a second behind and already sends its clients elsewhere. That coincidence is the only lead; the refusing code was not identified.
+`TestSlowestSiteCommitsDuringABulkLoadElsewhere` has the same three sites, and failed in some seeds for [another cause](late-arrivals-start-shedding.md).
