@@ -21,3 +21,23 @@ Letting converted reads wait for the window was not built, since they would stil
 **Cost.** Such a read waits for one more hop inside its site.
 
 **Tests.** `nodesim.TestPipelineOfAlternatingExistsAndSunionGetsNoError` and `router.TestSnapshotOfOnePartitionFollowsThatOfAnEarlierRead`. The latter replaces a test of the conversion.
+
+## What remains
+
+**Open.** A model that reviewed the fix found that the same pipeline is still refused while another client writes `{s}2`, which is no key of the `EXISTS`.
+With 20 writes a second, on real processes:
+
+| Pairs | Now, errors in each run | 05be01f4 |
+| --- | --- | --- |
+| 500 | 0, 0 | 0 |
+| 1,000 | 487, 487, 487, 0 | 0 |
+| 3,000 | 2,946 to 3,812 in four runs, after 2.8 s. Up to 595 are `-NOQUORUM`, the others `-OVERLOADED` | 0, after 0.2 s |
+
+Writes of an unrelated key cause no error. An `MGET` in place of the `EXISTS` is refused too, and at 05be01f4 it is not, even after a transaction across partitions.
+
+The write fails the watch of the `SUNION`, and `repeatConnectedReads` then converts its predecessors as well as its successors. Their keys have not changed.
+Repeating only the changed read and its successors would spare the earlier reads, but most of such a pipeline are successors. Converted reads would have to wait for the window. Neither was attempted.
+
+A pipeline of 1,000 `MGET a b` alone also gets 345 to 552 errors while `a` is written, as the manual's limits of hot keys allow. At 05be01f4 that showed only once the cluster had run a transaction across partitions.
+
+**Test.** `nodesim.TestPipelineOfExistsAndSunionGetsNoErrorWhileASetIsWritten` is expected to fail.

@@ -18,3 +18,5 @@ It also requires that the cut adds more than the tolerance, so a constant predic
 ## Test
 
 Seeds 1 to 3 predict 190.7 ms and 215.2 ms to within 0.1 ms, and the lowest latencies are 1.3 to 1.5 ms higher. A seed takes 4 s.
+
+At first the simulated test cut the link in both directions. A second reader restored the original cut, from Singapore to Mumbai only, and it passed 6 of 6 runs.

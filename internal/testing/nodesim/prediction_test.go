@@ -26,7 +26,7 @@ func TestPredictionFollowsCutLink(t *testing.T) {
 		defer func() { _ = client.Close() }()
 		var latencies []time.Duration
 		for _, isCut := range []bool{false, true} {
-			c.ChangeLinks(func(from, to int) bool { return min(from, to) == mumbai && max(from, to) == singapore },
+			c.ChangeLinks(func(from, to int) bool { return from == singapore && to == mumbai },
 				func(condition *simnet.Condition) { condition.IsCut = isCut })
 			lowestLatency := time.Hour
 			for index := range 30 { // These outlast the 3 s after which a link counts as silent.

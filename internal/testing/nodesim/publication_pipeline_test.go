@@ -11,6 +11,12 @@ import (
 
 // checkRepeatedPipeline returns an error unless all of a pipeline succeeds, which has commands repeatCount times.
 func (p procedure) checkRepeatedPipeline(repeatCount int, commands ...[]any) error {
+	replies := p.runRepeatedPipeline(repeatCount, commands...)
+	testutil.RequireNoError(p.t, replies.checkCodes(repeatCount*len(commands), "OK", "OVERLOADED"))
+	return replies.checkCodes(repeatCount*len(commands), "OK")
+}
+
+func (p procedure) runRepeatedPipeline(repeatCount int, commands ...[]any) *replyCounts {
 	client := p.newNodeClient(p.Sites[0][0], 1)
 	defer func() { _ = client.Close() }()
 	pipeline := client.Pipeline()
@@ -24,8 +30,7 @@ func (p procedure) checkRepeatedPipeline(repeatCount int, commands ...[]any) err
 	for _, call := range calls {
 		replies.addReply(call.Err())
 	}
-	testutil.RequireNoError(p.t, replies.checkCodes(repeatCount*len(commands), "OK", "OVERLOADED"))
-	return replies.checkCodes(repeatCount*len(commands), "OK")
+	return &replies
 }
 
 // checkPublicationPipeline returns an error unless all of a pipeline of transactions succeed, which each publish on both channels.
