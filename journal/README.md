@@ -209,6 +209,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of token scopes, long tokens, `TIME` in scripts and the limits](reviews/token-scopes-and-script-time.md)
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
+- [Review of watched reads of one slot, moved tokens and replaced tests](reviews/watched-reads-and-moved-tokens.md)
 - [Where the time goes at full size](reviews/where-the-time-goes.md)
 
 ## Bugs
@@ -404,6 +405,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Three steps of an operator left a node unreachable](bugs/operator-steps-leave-wrong-addresses.md)
 - [Some reads of collections are refused at every call](bugs/ordinary-commands-are-always-refused.md)
 - [An outage looked healthy](bugs/outage-looks-healthy.md)
+- [A severe overload of the processors gives `-UNKNOWN` more often](bugs/overload-gives-more-unknown-outcomes.md)
 - [Overwritten long values keep their disk space](bugs/overwritten-values-keep-disk-space.md)
 - [A backlog on a saturated detour got `-NOQUORUM`](bugs/paced-backlog-gets-noquorum.md)
 - [The page sweep prolonged the pause of a moving slot](bugs/page-sweep-prolongs-slot-pause.md)

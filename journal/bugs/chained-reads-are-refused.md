@@ -1,6 +1,6 @@
 # A pipeline of chained reads and writes is slow, or refused
 
-**Open.** **Found by** a model that traced the failures of `faults.TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` on busy machines. It is a regression since 05be01f4.
+**Partly fixed.** **Found by** a model that traced the failures of `faults.TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` on busy machines. It is a regression since 05be01f4.
 
 ## Symptom
 
@@ -9,7 +9,7 @@ The test's other writer, at the same node, is then refused too. Neither the slot
 
 That pipeline alone, at 3 sites of 4 nodes. The processes shared four cores with about a third of the time stolen, and ran the scheme `advance-close`:
 
-| Pairs | 05be01f4, processes | Now, processes | Now, simulated, longer links |
+| Pairs | 05be01f4, processes | Before the fix, processes | Before the fix, simulated, longer links |
 | --- | --- | --- | --- |
 | 10 | 19 to 26 ms | 35 to 99 ms | 69 ms |
 | 50 | 20 to 23 ms | 104 to 342 ms | 88 ms |
@@ -27,10 +27,22 @@ The first twelve failures all had interleaved predecessors. Why they failed, and
 
 Most refusals are timeouts in `expireRequests` with `isQueuedBehindPieces`. The connection then refuses its unsubmitted input in `refuseIfOverloaded`.
 
-## Possible fixes
+## A partial fix
 
-Neither was attempted. The replica could avoid those further rounds, or the router could delay the write until the read is answered.
+Most of the delay came from 2299a06c, not from 6231a20e. On an idle machine with round trips of 20 ms, 200 pairs took 0.13 s just before that commit, and 1.5 s with all later fixes.
+That commit lets a piece offer while a request between it and the previous piece has no attempt. A trace showed that each failure was such a request whose own predecessor, a piece, was not assigned yet.
+By reading, that piece's timestamp had been raised by a partition in which the later one does not follow it.
+
+| Variant | 200 pairs |
+| --- | --- |
+| No request is interleaved | 0.37 to 0.40 s |
+| **Only writes are** | 0.44 and 0.47 s |
+| Without `followRetryLane` | 1.25 to 1.59 s |
+| Offer times may run further ahead | 1.34 and 1.85 s |
+
+Only writes are interleaved now, which keeps the fix for pipelines of holds and carts. A chain of 200 `MSET`s took 0.17 s with and without that.
+The remaining factor of three is not explained. The router could also delay the write until the read is answered, which was not attempted.
 
 **Test.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` requires 200 pairs to pass, and has an expected failure at 600.
 
-With the same 200 pairs in chains of four keys, the process test passed 8 of 8 runs on the cores where it had failed every run.
+With the same 200 pairs in chains of four keys, the process test passed 8 of 8 runs on the cores where it had failed every run. That lighter workload was not adopted.

@@ -6,18 +6,18 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Row | State | Entries | What remains |
 | --- | --- | --- | --- |
 | L1 | Fixed | [writes-overtake-copied-pages](writes-overtake-copied-pages.md) |  |
-| L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md) | Both scripts pass. The mixed load still shows it after a whole partition has paused |
-| L3 | Fixed | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | It still shows if 05be01f4 runs on either directory |
-| L4 | Partly | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | The last writes of an intact partition that crashed behind a piece |
-| L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | Both scripts pass. Longer retentions, and a restore |
-| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token |
+| L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md), [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) | Only under clock faults: a frozen middle node, or a later command's clock that is behind |
+| L3 | Partly | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | If 05be01f4 runs on both directories, and the vote of a node without replicas |
+| L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A crash within about 25 ms and a sync of the reply |
+| L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | A long token whose slot moves between two faults of most clocks |
+| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. No fix exists if a pipeline repeats a token; one design for the rest is unbuilt |
 | L7 | Fixed | [closed-waiter-pops-member](closed-waiter-pops-member.md) |  |
 | L8 | Fixed † | [backup-lacks-change-log-or-setting](backup-lacks-change-log-or-setting.md) |  |
 | L9 | Fixed | [trust-disk-accepts-overwritten-files](trust-disk-accepts-overwritten-files.md) |  |
 | L10 | Fixed † | [lexical-range-selects-wrong-members](lexical-range-selects-wrong-members.md) |  |
 | L11 | Fixed † | [refund-is-dropped](refund-is-dropped.md) |  |
-| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | The script passes. Imported and earlier deadlines |
-| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | Both clock cases, whose proposed fixes were not built; refunds of missing counters; a cut with an unreachable site |
+| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists |
+| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a repeated cut, a link failure during it, and `restore --until` |
 | C1 | Fixed † | [long-key-deadline-halts-replicas](long-key-deadline-halts-replicas.md) | The runbook was not tried on a replica that had halted |
 | C2 | Fixed | [divided-read-crashes-router](divided-read-crashes-router.md) |  |
 | C3 | Fixed † | [uncharged-work-stalls-partition](uncharged-work-stalls-partition.md), [wide-blocking-read-stalls-replica](wide-blocking-read-stalls-replica.md), [subscriber-patterns-stall-publishers](subscriber-patterns-stall-publishers.md) |  |
@@ -30,40 +30,40 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | W3 | Fixed † | [limit-error-leaves-token-open](limit-error-leaves-token-open.md), [restore-keeps-tokens-of-absent-writes](restore-keeps-tokens-of-absent-writes.md) |  |
 | W4 | Fixed | [documented-recipes-go-wrong](documented-recipes-go-wrong.md) |  |
 | W5 | Fixed † | [script-above-size-limit-is-half-applied](script-above-size-limit-is-half-applied.md) |  |
-| W6 | Fixed † | [message-is-overtaken](message-is-overtaken.md) | It caused a new refusal, below |
+| W6 | Fixed † | [message-is-overtaken](message-is-overtaken.md) |  |
 | W7 | Fixed | [ioredis-loses-subscription-after-outage](ioredis-loses-subscription-after-outage.md) |  |
-| W8 | Partly † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) | The scripts pass. Larger backlogs |
-| W9 | Fixed | [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Two other libraries, below |
+| W8 | Partly † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) | The scripts pass. Backlogs above about 30,000, or 3,000 in BullMQ |
+| W9 | Fixed | [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) |  |
 | W10 | Fixed † | [import-copies-inexactly](import-copies-inexactly.md) |  |
 | W11 | Fixed | [blocking-read-of-last-entry-skips-entries](blocking-read-of-last-entry-skips-entries.md) |  |
-| W12 | Partly † | [concurrent-calls-share-results](concurrent-calls-share-results.md), [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) | The scripts pass. `TIME` of two sites, across partitions and in long bursts |
+| W12 | Fixed † | [concurrent-calls-share-results](concurrent-calls-share-results.md), [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) | `TIME` ascends among scripts that share their first key |
 | W13 | Fixed | [one-wrong-clock-delays-holds](one-wrong-clock-delays-holds.md) |  |
 | W14 | Fixed † | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) | `STALEGET` stays the weak read |
 | S1 | Fixed | [removed-user-keeps-open-access](removed-user-keeps-open-access.md), [removed-authority-keeps-connections](removed-authority-keeps-connections.md) |  |
-| S2 | Partly † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) | Tokens are shared by all users |
+| S2 | Partly † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) | The abort of a known token, which cannot be fixed while the reply is `aborted` |
 | S3 | Fixed | [diagnostics-show-secrets](diagnostics-show-secrets.md), [removed-node-keeps-log](removed-node-keeps-log.md) |  |
-| S4 | Fixed | [crash-loses-audit-records](crash-loses-audit-records.md), [diagnostics-show-secrets](diagnostics-show-secrets.md) |  |
+| S4 | Partly | [crash-loses-audit-records](crash-loses-audit-records.md), [diagnostics-show-secrets](diagnostics-show-secrets.md), [log-queue-loses-audit-records](log-queue-loses-audit-records.md) | A standard error that is not drained |
 | O1 | Fixed | [protocol-clocks-return-slowly](protocol-clocks-return-slowly.md) |  |
 | O2 | Fixed | [key-stays-refused-after-fault](key-stays-refused-after-fault.md) |  |
-| O3 | Partly | [partner-outage-spreads](partner-outage-spreads.md) | Reads of several keys, and fenced slots |
-| O4 | Partly | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) | Carts on saturated processors |
-| O5 | Partly | [slow-replica-refuses-healthy-sites](slow-replica-refuses-healthy-sites.md) | Three sites, and the site that takes over |
-| O6 | Partly | [slow-syncs-are-measured-short](slow-syncs-are-measured-short.md) | Late replies after a full restart, which no test reproduces |
+| O3 | Partly | [partner-outage-spreads](partner-outage-spreads.md) | Reads of several keys, and a blocked key in a fenced batch |
+| O4 | Partly | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) | An overload of carts on saturated processors, and failovers at 600 ms |
+| O5 | Partly | [slow-replica-refuses-healthy-sites](slow-replica-refuses-healthy-sites.md), [late-arrivals-start-shedding](late-arrivals-start-shedding.md) | Three sites, and the site that takes over |
+| O6 | Partly | [slow-syncs-are-measured-short](slow-syncs-are-measured-short.md) | The onset of slow syncs, and late replies after a full restart |
 | O7 | Fixed | [small-writes-to-long-values-block-repair](small-writes-to-long-values-block-repair.md) |  |
 | O8 | Partly | [operator-steps-leave-wrong-addresses](operator-steps-leave-wrong-addresses.md), [follower-keeps-outdated-addresses](follower-keeps-outdated-addresses.md), [trusted-majority-cannot-start-stopped-replica](trusted-majority-cannot-start-stopped-replica.md), [page-sweep-prolongs-slot-pause](page-sweep-prolongs-slot-pause.md), [conversion-needs-more-space](conversion-needs-more-space.md) | The space for a conversion |
 | O9 | Fixed † | [ordinary-commands-are-always-refused](ordinary-commands-are-always-refused.md) |  |
-| O10 | Open |  | Not worked on |
+| O10 | Partly † | [immediate-expiries-stall-pipelines](immediate-expiries-stall-pipelines.md), [burst-of-long-scripts-stalls-partition](burst-of-long-scripts-stalls-partition.md), [moving-long-values-fails-commands](moving-long-values-fails-commands.md), [connections-exceed-detour-lease](connections-exceed-detour-lease.md), [processor-count-ignores-resize](processor-count-ignores-resize.md), [limits-refuse-documented-commands](limits-refuse-documented-commands.md) | Some cases of the first three, and the entries on long links, removed nodes, routes, overload and seat maps |
 | R1 | Fixed | [node-is-ready-during-restore](node-is-ready-during-restore.md), [status-misreports-replicas](status-misreports-replicas.md), [script-error-counts-as-refusal](script-error-counts-as-refusal.md) |  |
 | R2 | Partly | [systemd-unit-disables-local-reads](systemd-unit-disables-local-reads.md), [read-only-transaction-is-not-local](read-only-transaction-is-not-local.md) | Read-only transactions across partitions |
 | R3 | Partly | [waiters-are-overtaken-or-late](waiters-are-overtaken-or-late.md) | The scripts pass. Wake-ups beyond 1,000 remote keys |
 | R4 | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) | Mostly new features |
-| R5 | Partly | [documented-recipes-go-wrong](documented-recipes-go-wrong.md), [stream-entry-at-its-limit-is-refused](stream-entry-at-its-limit-is-refused.md) | `XADD` of 1 MiB, and most contradictions of the documents |
-| R6 | Partly | [status-page-is-untrue](status-page-is-untrue.md) | All but the clock warning |
+| R5 | Fixed † | [documented-recipes-go-wrong](documented-recipes-go-wrong.md), [stream-entry-at-its-limit-is-refused](stream-entry-at-its-limit-is-refused.md), [limits-refuse-documented-commands](limits-refuse-documented-commands.md) |  |
+| R6 | Fixed † | [status-page-is-untrue](status-page-is-untrue.md) |  |
 | T1 | Open |  | Not run |
-| T2 | Partly | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries of 35ea74a4 |
+| T2 | Fixed | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries are gone. The error that they hid did not recur |
 | T3 | Fixed | [raised-bounds](../reviews/raised-bounds.md) | The bounds were confirmed by reading |
-| T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | Five known issues have no test |
-| T5 | Partly | [raised-bounds](../reviews/raised-bounds.md) | The test of 90ac1cdd, and `TestSiteReturnsAtPeakWithoutAffectingOtherSites` |
+| T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | L3 with 05be01f4 on both directories, and some variants of other known issues, have no test |
+| T5 | Partly | [raised-bounds](../reviews/raised-bounds.md) | `TestSiteReturnsAtPeakWithoutAffectingOtherSites` |
 
 ## Later finds
 
@@ -89,18 +89,45 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: concurrent listings were refused, and read a distant site | Fixed | [concurrent-listings-were-refused](concurrent-listings-were-refused.md) |
 | Regression: `KEYS` omitted a renewed key while a node was down | Fixed | [keys-omits-renewed-key](keys-omits-renewed-key.md) |
 | Regression: every `DBSIZE` was refused during renames while a node was down | Fixed | [listing-cut-takes-two-attempts](listing-cut-takes-two-attempts.md) |
-| An `-UNKNOWN` write follows a later command after pauses | Open | [mixed-load-simulation](../design/mixed-load-simulation.md) |
-| valkey-glide loses a `WATCH` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
-| node-redis's prefix disables a `CHECK` | Open | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
-| `TOKEN ... EX` is shortened by wrong clocks | Open | [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |
-| Scripts of a burst share `TIME` | Open | [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) |
-| node-redis loses its shard channels | Open | [node-redis-cluster-loses-shard-channel](node-redis-cluster-loses-shard-channel.md) |
+| An `-UNKNOWN` write follows a later command after pauses | Fixed | [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) |
+| valkey-glide loses a `WATCH` | Fixed | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
+| node-redis's prefix disables a `CHECK` | Fixed | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
+| `TOKEN ... EX` is shortened by wrong clocks | Fixed as far as L5 is † | [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |
+| Scripts of a burst share `TIME` | Fixed † | [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) |
+| node-redis loses its shard channels | Partly | [node-redis-cluster-loses-shard-channel](node-redis-cluster-loses-shard-channel.md) |
 | Workers exit during an outage | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) |
-| A pipeline of holds and carts is refused | Open | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
-| Short pauses refuse pipelined scripts | Open | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
-| Service resumes late after pauses | Open | [mixed-load-simulation](../design/mixed-load-simulation.md) |
-| Regression: listings stall a shared connection | Open; the fix stays, since the old bug was a wrong answer | [listings-stall-shared-connection](listings-stall-shared-connection.md) |
-| Regression: pipelined publications are refused | Open; likewise | [pipelined-publications-are-refused](pipelined-publications-are-refused.md) |
-| Regression: a read waits for a far site | Open, without a test; likewise | [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) |
-| Regression: listings are refused while a node is down, far from the nearest site | Open; likewise | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) |
-| Suspected regression: more `-UNKNOWN` for carts far beyond capacity | Open, without a test; two runs of each build overlap | [listings-and-outages](../reviews/listings-and-outages.md) |
+| A pipeline of holds and carts is refused | Fixed | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
+| Short pauses refuse pipelined scripts | Fixed | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
+| Service resumes late after pauses | Partly | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
+| Regression: listings stall a shared connection | Partly: they are refused instead | [listings-stall-shared-connection](listings-stall-shared-connection.md) |
+| Regression: pipelined publications are refused | Fixed | [pipelined-publications-are-refused](pipelined-publications-are-refused.md) |
+| Regression: a read waits for a far site | Fixed | [idle-read-waits-for-far-site](idle-read-waits-for-far-site.md) |
+| Regression: listings are refused while a node is down, far from the nearest site | Fixed † | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) |
+| Suspected regression: more `-UNKNOWN` for carts far beyond capacity | Not confirmed in the simulator; row O4 remains | [listings-and-outages](../reviews/listings-and-outages.md) |
+| A pipelined `MGET` saw an earlier state than the command before it | Fixed | [later-mget-sees-earlier-state](later-mget-sees-earlier-state.md) |
+| A read missed the predecessor of a write that had timed out | Fixed | [read-misses-predecessor-of-unknown-write](read-misses-predecessor-of-unknown-write.md) |
+| `KEYS` listed half of an expired cart | Fixed † | [keys-shows-half-of-expired-cart](keys-shows-half-of-expired-cart.md) |
+| A salvage split transactions after a resize | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
+| A salvage split transactions with another cluster's backup | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
+| A slot move dropped a long token after a reboot with clocks ahead | Fixed † | [slot-move-after-wrong-boot-repeats-long-token](slot-move-after-wrong-boot-repeats-long-token.md) |
+| A site refused writes after a clock error had put its closes ahead | Fixed | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md) |
+| A burst on a slow link was rejected as a whole | Fixed | [burst-outdates-its-stamps](burst-outdates-its-stamps.md) |
+| Regression: an import failed on a counter with a fraction | Fixed | [import-fails-on-fractional-counter](import-fails-on-fractional-counter.md) |
+| Regression: an upgrade stalled after a refused restore | Fixed | [upgrade-stalls-after-refused-restore](upgrade-stalls-after-refused-restore.md) |
+| Regression: listings were refused at the end of a shrink | Fixed | [listings-are-refused-at-retirement](listings-are-refused-at-retirement.md) |
+| Regression: a restricted user got `aborted` for a write that committed | Fixed by undoing part of the fix | [restricted-observer-gets-aborted](restricted-observer-gets-aborted.md) |
+| Regression: a restored `TIME` made mixed replicas differ | Fixed | [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) |
+| Regression: guarded long scripts were refused | Fixed | [burst-of-long-scripts-stalls-partition](burst-of-long-scripts-stalls-partition.md) |
+| Tests ran out of port blocks | Fixed | [tests-exhaust-port-blocks](tests-exhaust-port-blocks.md) |
+| The test of the prediction measured the host | Fixed | [prediction-test-measures-host-delay](prediction-test-measures-host-delay.md) |
+| Sidekiq loses jobs with one due time | Partly † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
+| rq's transactions exceed the limits | Partly † | [rq-exceeds-transaction-limits](rq-exceeds-transaction-limits.md) |
+| Regression: `EXISTS` before `SUNION` is refused | Partly | [exists-before-sunion-is-refused](exists-before-sunion-is-refused.md) |
+| Regression: chained reads and writes are slow | Partly | [chained-reads-are-refused](chained-reads-are-refused.md) |
+| rq fails a job with about 75 dependents | Open | [rq-restarts-enqueueing-dependents](rq-restarts-enqueueing-dependents.md) |
+| `restore --until` has a later write | Open | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
+| The queue of log lines loses audit records | Open | [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |
+| A suspended piece refuses all writes after a reboot with late clocks | Open | [suspended-piece-refuses-writes-after-late-clocks](suspended-piece-refuses-writes-after-late-clocks.md) |
+| Regression: the first upgraded node makes others refuse reads | Open | [first-upgraded-node-refuses-reads](first-upgraded-node-refuses-reads.md) |
+| Regression: retries are refused on long, lossy links | Open; the fix stays, since the old bug lost writes | [wider-margin-refuses-retries](wider-margin-refuses-retries.md) |
+| Suspected regression: more `-UNKNOWN` in a severe overload | Open; likewise | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |

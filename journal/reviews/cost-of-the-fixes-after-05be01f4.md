@@ -16,3 +16,17 @@ scripts/bench-local.sh '' --workload workloads/booking.json --scale 0.2 --keys 1
 No difference exceeds the range of the runs. The machine's processors waited 0.1 to 1.0 s for their host in a run.
 
 b9a63067 has the fixes of L2, L6, L13, W1, W9 and W12 that touch ordinary commands. The runs have no fault, cart, script or backup, and are too short for token expiry. Those costs are in each bug's entry, mostly unmeasured.
+
+## From 6a67d0c6 to 84fa812f
+
+The same command for 25 s, and a second load on three partitions with `--scale 0.08 --keys 200000 --cart-share 0.1` for 20 s. Three alternating runs each, without an error or a wrong answer.
+The machine's processors waited 27 to 237 s for their host in the runs of 6a67d0c6, and 2 to 191 s in those of 84fa812f. The latency follows that more than the commit.
+
+| Mean floors, or CPU | 6a67d0c6 | 84fa812f |
+| --- | --- | --- |
+| Writes | 1.270, 1.154, 1.201 | 1.156, 1.265, 1.149 |
+| CPU seconds per 1,000 writes | 0.310, 0.272, 0.284 | 0.286, 0.288, 0.266 |
+| Carts | 1.215, 1.203, 1.264 | 1.237, 1.198, 1.201 |
+| CPU seconds per 1,000 writes, with carts | 0.597, 0.598, 0.615 | 0.626, 0.563, 0.582 |
+
+No difference exceeds the range of the runs. They have no script, whose admission now runs one in 13 twice.
