@@ -128,7 +128,6 @@ func TestPageOfALargeCluster(t *testing.T) {
 		}
 		overview.RoundTrips = append(overview.RoundTrips, milliseconds)
 	}
-	overview.BaselineRoundTrips = overview.RoundTrips
 	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: allSites}
 	built, err := synthesis.Build("witness", input)
 	testutil.RequireNoError(t, err)
@@ -137,6 +136,7 @@ func TestPageOfALargeCluster(t *testing.T) {
 		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, func(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
 			current := overview
 			current.Summary = poller.GetSummary(ctx, health.Input{Layout: layout})
+			current.BaselineRoundTrips = overview.RoundTrips
 			return current, nil
 		}),
 		admin.NewJSONRoute("GET /spread", admin.AccessReadOnly, func(context.Context, struct{}) (statuspage.SchemeTrace, error) {
