@@ -65,14 +65,13 @@ func TestDependentReadWithAStoredReplyIsRepeatedBeforeTheLaterWrite(t *testing.T
 func TestReadThatAMoveDividesPrecedesLaterReadsOfItsKeys(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("EXISTS a d", "EXISTS b d")
-	s.expectSent("1:ad", "0:b?", "1:d?", "1:d")
+	s.expectSent("1:ad", "0:b?", "1:d?")
 	s.answerSent(2, "+OK\r\n")
 	s.refuseAsMoved(0)
-	s.returnSent(3)
-	s.expectSent("[0:a]", "[1:d]", "1:d")
+	s.expectSent("[0:a]", "[1:d]")
 	s.answerSent(1, "+OK\r\n")
-	s.expectSent()
-	s.answerSent(6, ":1\r\n")
+	s.expectSent("1:d")
+	s.answerSent(5, ":1\r\n")
 	s.expectSent("0:b", "1:d")
 }
 

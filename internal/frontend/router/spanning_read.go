@@ -30,8 +30,8 @@ type spanningRead struct {
 	replies                  []Reply
 	watch                    command.WatchID
 	// awaitedCount is the number of watches and preliminary reads without a successful reply.
-	awaitedCount                        int
-	hasSnapshot, hasChanged, isFinished bool
+	awaitedCount                                             int
+	hasPreliminaryReads, hasSnapshot, hasChanged, isFinished bool
 }
 
 func (c *core) startSpanningRead(read *spanningRead) {
@@ -48,22 +48,21 @@ func (c *core) startWatches(read *spanningRead) {
 	if version.GetActive() >= 2 {
 		read.watch |= command.WatchWithExpiryBounds
 	}
-	receiveReply := func(reply Reply) {
+	for _, part := range read.parts {
+		part.Kind, part.Watch = command.KindStaleRead, read.watch
+		c.startRequest(read.session, c.deriveAwaitedTask(read, part))
+	}
+}
+
+// deriveAwaitedTask returns a task that awaitedCount includes.
+func (c *core) deriveAwaitedTask(read *spanningRead, operation command.Operation) *task {
+	return read.deriveTask(operation, func(reply Reply) {
 		if reply.Outcome != replica.OutcomeExecuted {
 			c.failSpanningRead(read, reply)
 		} else if read.awaitedCount--; read.awaitedCount == 0 {
 			c.scheduleSnapshots(read)
 		}
-	}
-	preliminaryReads := c.listPreliminaryReads(read)
-	read.awaitedCount += len(preliminaryReads)
-	for _, part := range read.parts {
-		part.Kind, part.Watch = command.KindStaleRead, read.watch
-		c.startRequest(read.session, read.deriveTask(part, receiveReply))
-	}
-	for _, part := range preliminaryReads {
-		c.startOrHoldTask(read.session, read.deriveTask(part, receiveReply))
-	}
+	})
 }
 
 func (c *core) startReadParts(read *spanningRead) {

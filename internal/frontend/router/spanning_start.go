@@ -21,7 +21,7 @@ func (c *core) startSnapshots(pending []*spanningRead) {
 	lacksSnapshot := func(read *spanningRead) bool { return !read.hasSnapshot && !read.isFinished }
 	for pending = slices.Clip(pending); len(pending) > 0; pending = pending[1:] {
 		read := pending[0]
-		if !lacksSnapshot(read) || read.awaitedCount > 0 || slices.ContainsFunc(read.predecessors, lacksSnapshot) {
+		if !lacksSnapshot(read) || read.awaitedCount > 0 || c.startPreliminaryReads(read) || slices.ContainsFunc(read.predecessors, lacksSnapshot) {
 			continue
 		}
 		read.hasSnapshot, pending = true, append(pending, read.successors...)
@@ -29,6 +29,19 @@ func (c *core) startSnapshots(pending []*spanningRead) {
 			c.startReadParts(read)
 		}
 	}
+}
+
+// startPreliminaryReads reports whether it has started any. It follows the watches, since a later write has usually repeated read by then.
+func (c *core) startPreliminaryReads(read *spanningRead) bool {
+	if read.hasPreliminaryReads {
+		return false
+	}
+	parts := c.listPreliminaryReads(read)
+	read.hasPreliminaryReads, read.awaitedCount = true, len(parts)
+	for _, part := range parts {
+		c.startOrHoldTask(read.session, c.deriveAwaitedTask(read, part))
+	}
+	return len(parts) > 0
 }
 
 // listPreliminaryReads returns the parts of read that must follow an unfinished request for which observesSeveralKeys is true.
