@@ -425,6 +425,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The processor count ignored a resize](bugs/processor-count-ignores-resize.md)
 - [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
+- [A read is refused for an unknown write that its connection never had](bugs/read-is-refused-without-unknown-write.md)
 - [A read missed the predecessor of a write that had timed out](bugs/read-misses-predecessor-of-unknown-write.md)
 - [A read-only transaction across partitions is not local](bugs/read-only-transaction-is-not-local.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)

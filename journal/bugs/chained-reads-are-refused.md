@@ -41,7 +41,12 @@ By reading, that piece's timestamp had been raised by a partition in which the l
 | Offer times may run further ahead | 1.34 and 1.85 s |
 
 Only writes are interleaved now, which keeps the fix for pipelines of holds and carts. A chain of 200 `MSET`s took 0.17 s with and without that.
-The remaining factor of three is not explained. The router could also delay the write until the read is answered, which was not attempted.
+
+The process test then still failed in CI, with "the command's hash slot moved while its connection used the same key". Each `MGET` sent a [preliminary read](later-mget-sees-earlier-state.md) with its watches,
+although the next `INCR` repeated it anyway. Those reads now follow the watches. On another machine, 200 pairs then took 0.17 to 0.24 s after the first pipeline.
+The unchanged process test ran on 8 cores beside three others: it passed 33 of 34 runs with that change, 5 of 8 without, and 26 of 26 at 6a67d0c6. The one failure was a `-NOQUORUM`, whose cause is unknown.
+
+The router could also delay the write until the read is answered, which was not attempted.
 
 **Test.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` requires 200 pairs to pass, and has an expected failure at 600.
 

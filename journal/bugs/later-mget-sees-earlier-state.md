@@ -12,7 +12,7 @@ as a proposal, after a restart of its local read, or because its own watches sta
 **Fix.** Rule X17 now orders that instant.
 
 - A later read of several keys is watched too, even in one partition, and its parts are sent only after those of its predecessors. At first `SUNION` and the like made them transactions instead, which [got pipelines refused](exists-before-sunion-is-refused.md).
-- If another unfinished command on several keys or slots shares a key with the read, the router first sends that part as an ordinary read. Its reply shows that the command has taken effect.
+- If another unfinished command on several keys or slots shares a key with the read, the router first sends that part as an ordinary read, once the watches have started. Its reply shows that the command has taken effect.
 
 No message changes, so it applies at once, also with replicas of 05be01f4.
 

@@ -59,7 +59,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | R4 | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) | Mostly new features |
 | R5 | Fixed † | [documented-recipes-go-wrong](documented-recipes-go-wrong.md), [stream-entry-at-its-limit-is-refused](stream-entry-at-its-limit-is-refused.md), [limits-refuse-documented-commands](limits-refuse-documented-commands.md) |  |
 | R6 | Fixed † | [status-page-is-untrue](status-page-is-untrue.md) |  |
-| T1 | Open |  | Not run |
+| T1 | Open |  | Seed 21 has no valid result: four scenarios met ports in use on a host whose ephemeral range overlaps them. In `maintenance`, 41 commands at one node lost their connection during a resize, which is not traced |
 | T2 | Fixed | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries are gone. The error that they hid did not recur |
 | T3 | Fixed | [raised-bounds](../reviews/raised-bounds.md) | The bounds were confirmed by reading |
 | T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | L3 with 05be01f4 on both directories, and some variants of other known issues, have no test |
@@ -131,3 +131,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: the first upgraded node makes others refuse reads | Open | [first-upgraded-node-refuses-reads](first-upgraded-node-refuses-reads.md) |
 | Regression: retries are refused on long, lossy links | Open; the fix stays, since the old bug lost writes | [wider-margin-refuses-retries](wider-margin-refuses-retries.md) |
 | Suspected regression: more `-UNKNOWN` in a severe overload | Open; likewise | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
+| A read is refused for an unknown write that never was | Open, without a test | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |

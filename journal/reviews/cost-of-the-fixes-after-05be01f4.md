@@ -30,3 +30,18 @@ The machine's processors waited 27 to 237 s for their host in the runs of 6a67d0
 | CPU seconds per 1,000 writes, with carts | 0.597, 0.598, 0.615 | 0.626, 0.563, 0.582 |
 
 No difference exceeds the range of the runs. They have no script, whose admission now runs one in 13 twice.
+
+## From 6a67d0c6 to 4e5270a1
+
+That commit also has the smaller bursts and the admission's trial runs. Three alternating runs each. The first load is `--scale 0.6 --keys 300000` for 15 s, which is at the limit of one partition.
+The others are `redis-benchmark` at Tokyo: one connection with 4,000 `SET`s in flight, and 16 with 100 Lua holds each.
+
+| | 6a67d0c6 | 4e5270a1 |
+| --- | --- | --- |
+| Writes answered a second, of 90,000 | 89,349, 78,487, 89,620 | 77,995, 78,428, 88,580 |
+| Their mean, floors | 1.45, 1.68, 1.48 | 1.61, 1.80, 1.54 |
+| Their p99 | 3.6, 4.5, 2.7 | 6.9, 5.9, 4.7 |
+| `SET`s a second | 25,618, 25,474, 25,644 | 25,445, 24,163, 25,657 |
+| Lua holds a second | 11,352, 11,320, 11,125 | 11,445, 10,654, 11,403 |
+
+At the limit, the p99 was higher in every run, and the throughput's ranges overlap. The cause was not traced. The last two loads are bounded by the round trip, so they do not show the processor time of trial runs.
