@@ -39,7 +39,7 @@ var permissionMutations = []mutation{
 		"c.pipeline.reader.RunBlocking(c.server.options.Audit.WriteFailedLogins)", "",
 		"frontend/server.TestRepeatedFailedLoginIsAuditedBeforeItsReply"},
 	{"permissions: CONFIG SET precedes its audit record", "frontend/server/handlers_config_set.go",
-		`c.auditActionStart(notificationParameter + " " + string(value))`, "",
+		"err = c.auditActionStart(formatParameters(arguments, nil))", "",
 		"frontend/server.TestReplicatedSettingIsAuditedBeforeItsProposal"},
 	{"permissions: the erasure of a log drops unreleased records", "storage/wal/erase.go",
 		"l.queuedCount == 0 && !slices.ContainsFunc(l.segments, l.isNeededLocked)", "l.queuedCount == 0 || !slices.ContainsFunc(l.segments, l.isNeededLocked)",

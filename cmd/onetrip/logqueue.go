@@ -14,6 +14,8 @@ const (
 	maxQueuedLogBytes = 1 << 20
 	// logFlushTimeout bounds how long an output that nobody reads delays an exit or a restart.
 	logFlushTimeout = time.Second
+	// logRetryInterval separates the attempts of a blockingLogWriter.
+	logRetryInterval = 100 * time.Millisecond
 )
 
 // logQueue is a writer that never blocks or fails. It drops and counts the lines that exceed its limits, and those
@@ -67,5 +69,23 @@ func (q *logQueue) flushLines() {
 	select {
 	case <-flushed:
 	case <-time.After(logFlushTimeout):
+	}
+}
+
+// blockingLogWriter shares the output of a logQueue, and drops nothing.
+type blockingLogWriter struct{ queue *logQueue }
+
+// Write returns once the output has all of line, however often the output fails.
+func (w blockingLogWriter) Write(line []byte) (int, error) {
+	writtenCounts := make(chan int)
+	for remainder := line; ; time.Sleep(logRetryInterval) {
+		w.queue.jobs <- func() {
+			count, _ := w.queue.output.Write(remainder) // An error implies a short count.
+			writtenCounts <- count
+		}
+		count := <-writtenCounts
+		if remainder = remainder[count:]; len(remainder) == 0 {
+			return len(line), nil
+		}
 	}
 }

@@ -35,3 +35,22 @@ func TestLogQueueWritesOrCountsEveryLineWithoutBlocking(t *testing.T) {
 		testutil.WaitUntil(t, "an empty queue", func() bool { return queue.queuedBytes.Load() == 0 })
 	}
 }
+
+// shortWriter accepts one byte of each Write.
+type shortWriter struct{ strings.Builder }
+
+func (w *shortWriter) Write(data []byte) (int, error) {
+	if w.WriteByte(data[0]); len(data) > 1 {
+		return 1, io.ErrShortWrite
+	}
+	return 1, nil
+}
+
+func TestBlockingLogWriterRepeatsFailedWrites(t *testing.T) {
+	const line = "ab\n"
+	var output shortWriter
+	_, err := io.WriteString(blockingLogWriter{newLogQueue(&output)}, line)
+	if err != nil || output.String() != line {
+		t.Errorf("the output has %q after the error %v, expected %q", output.String(), err, line)
+	}
+}

@@ -49,7 +49,12 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := serveNode(command.Context(), configPath, nodeName, logger, logOutput); err != nil {
+			// A handler holds its mutex while its output blocks, so the audit log has its own.
+			auditLogger, err := newLogger(command.Flag(logFormatFlag).Value.String(), blockingLogWriter{logOutput}, slog.LevelInfo, nodeName)
+			if err != nil {
+				return err
+			}
+			if err := serveNode(command.Context(), node.Host{AuditLogger: auditLogger}, configPath, nodeName, logger, logOutput); err != nil {
 				logger.Error("stopped", "error", err)
 				return errLogged
 			}
@@ -63,7 +68,7 @@ func newServeCommand() *cobra.Command {
 }
 
 // serveNode runs the named node of a configuration file, and replaces the process if a restart can repair its data.
-func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Logger, logOutput *logQueue) error {
+func serveNode(ctx context.Context, host node.Host, configPath, nodeName string, logger *slog.Logger, logOutput *logQueue) error {
 	cluster, err := config.Load(configPath)
 	if err != nil {
 		return err
@@ -76,7 +81,7 @@ func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Lo
 	boundGarbage(cluster.CacheBytes)
 	adviseHugeHeap()
 	startTime := time.Now()
-	err = runNode(ctx, cluster, self, logger, logOutput.droppedLines)
+	err = runNode(ctx, host, cluster, self, logger, logOutput.droppedLines)
 	if errors.Is(err, datadir.ErrRepairable) && ctx.Err() == nil {
 		logger.Error("restarting", "error", err)
 		if timer.SleepFor(ctx, minRestartInterval-time.Since(startTime)) == nil {
@@ -88,9 +93,9 @@ func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Lo
 }
 
 // runNode abandons a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
-func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
+func runNode(ctx context.Context, host node.Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	result := make(chan error, 1)
-	go func() { result <- node.Run(ctx, node.Host{}, cluster, self, logger, collectors...) }()
+	go func() { result <- node.Run(ctx, host, cluster, self, logger, collectors...) }()
 	select {
 	case err := <-result:
 		return err

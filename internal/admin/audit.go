@@ -50,12 +50,11 @@ func (h *Handler) auditActions(route Route) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		response := &auditedResponse{ResponseWriter: writer, log: h.Audit, event: h.newAuditEvent(audit.KindAction, request, audit.OutcomeStarted)}
 		response.event.Aggregation = selectAggregation(route.Pattern)
-		if !route.hasJSONBody {
-			recordActionStart(response, nil)
+		if route.hasJSONBody || recordActionStart(response, nil) {
+			route.Handler.ServeHTTP(response, request)
 		}
-		route.Handler.ServeHTTP(response, request)
 		response.event.Outcome = cmp.Or(response.errorStatus, audit.OutcomeOK)
-		response.writeRecord()
+		_ = h.Audit.WriteEvent(response.event) // The result stays pending, and the output has the start of an action that ran.
 	})
 }
 
@@ -80,11 +79,6 @@ type auditedResponse struct {
 	errorStatus string
 }
 
-func (r *auditedResponse) writeRecord() {
-	r.log.RecordEvent(r.event)
-	r.log.WritePending()
-}
-
 // Unwrap serves http.ResponseController.
 func (r *auditedResponse) Unwrap() http.ResponseWriter { return r.ResponseWriter }
 
@@ -96,10 +90,11 @@ func (r *auditedResponse) WriteHeader(status int) {
 }
 
 // recordActionStart writes the first record of an action, with the parameters in body. It lists types that hold no key or value.
-func recordActionStart(writer http.ResponseWriter, body any) {
+// If that fails, it answers the request and returns false.
+func recordActionStart(writer http.ResponseWriter, body any) (mayRun bool) {
 	response, isAudited := writer.(*auditedResponse)
 	if !isAudited {
-		return
+		return true
 	}
 	switch body := body.(type) {
 	case schemeRequest:
@@ -109,5 +104,9 @@ func recordActionStart(writer http.ResponseWriter, body any) {
 	case ReconfigurationRequest:
 		response.event.Detail = fmt.Sprintf("%d nodes, dry_run %t, trust_disks %t", len(body.Target.Nodes), body.IsDryRun, body.AreDisksTrusted)
 	}
-	response.writeRecord()
+	err := response.log.WriteEvent(response.event)
+	if err != nil {
+		writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrUnavailable, err))
+	}
+	return err == nil
 }

@@ -41,9 +41,10 @@ func NewJSONRoute[Request, Response any](pattern string, access Access, serve fu
 			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
 			return
 		}
-		recordActionStart(writer, body)
-		document, err := serve(request.Context(), body)
-		writeResponse(writer, document, err)
+		if recordActionStart(writer, body) {
+			document, err := serve(request.Context(), body)
+			writeResponse(writer, document, err)
+		}
 	})}
 }
 

@@ -29,6 +29,8 @@ type Host struct {
 	ShouldDropProbe func() bool
 	// ClusterVersions is that of view.Holder.
 	ClusterVersions version.Range
+	// AuditLogger is the argument of audit.New. It defaults to the node's logger.
+	AuditLogger *slog.Logger
 }
 
 // selectMemory keeps the proofs in the process if the machine has no file system in memory.

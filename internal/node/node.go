@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +92,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, views: &view.Holder{Self: self, ClusterVersions: host.ClusterVersions}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
-	n.auditLog = audit.New(logger)
+	n.auditLog = audit.New(cmp.Or(host.AuditLogger, logger))
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {

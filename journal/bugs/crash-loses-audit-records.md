@@ -26,6 +26,4 @@ The first failure of each host in a minute still has its own record.
 
 Tests: `TestReplicatedSettingIsAuditedBeforeItsProposal`, `TestRepeatedFailedLoginIsAuditedBeforeItsReply`, `TestEachFailedLoginIsWrittenBeforeItsReply`, `TestFloodOfFailedLoginsTakesBoundedRecords`.
 
-## What remains
-
-These waits end when the record is in the queue of log lines, which [can still lose it](log-queue-loses-audit-records.md).
+These waits first ended when the record was in the queue of log lines, which [could still lose it](log-queue-loses-audit-records.md).

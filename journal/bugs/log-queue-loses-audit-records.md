@@ -1,6 +1,6 @@
 # The queue of log lines loses audit records
 
-Open. A model that compared the documents found it: `docs/diagnosis.md` promised each action's record also after a crash, and said in the next line that a crash loses queued lines.
+A model that compared the documents found it: `docs/diagnosis.md` promised each action's record also after a crash, and said in the next line that a crash loses queued lines.
 
 ## How it showed
 
@@ -23,20 +23,28 @@ Its `Write` queues or drops the line, and reports success in both cases. Another
 
 By the code, HTTP actions and failed logins have the same gap, and a regular file has it until that goroutine's write. Neither was seen: the first two were not run, and the runs with a file lost nothing.
 
-## Possible fixes
+## Fix
 
-None has been tried.
+Every command and HTTP request that is an action writes a record `started`, and runs only once standard error has it. The audit log has a handler of its own, whose output blocks and repeats a failed write.
+It already ran off the event loop, and bounds its pending records by summing them. Other lines still take the queue, so no loop waits.
 
-| Option | Effect and cost |
+A wait ends after 2 s. The action is then refused, and further ones at once, until the write returns.
+
+| Option | Why not |
 | --- | --- |
-| Wait for the record's write to standard error before the action, and refuse the action if the write fails or times out | Closes the gap if every action gets a `started` record. While the log is blocked, an operator cannot run `CLIENT KILL`, `reconfigure` or a backup. Reads and writes are unaffected |
 | Wait with a timeout, and then proceed | Covers a reader that is briefly slow, but not one that has stalled |
-| Append the records to a file in the data directory before the action | Independent of the log's reader. Needs rotation, and a rule for a full or hung disk |
+| Append the records to a file in the data directory before the action | Needs rotation, and the same refusal for a full or hung disk |
 | Reserve a part of the queue for audit records | Other lines no longer displace them. A crash still loses them |
+| Only delay the reply of an action that changes the node's memory | `CLIENT KILL` would take effect without a record |
+| Delay a failed login without a timeout | Clients without a password could hold every connection, and the missing reply tells them as much |
 
-The first is the smallest that keeps the promise. `WritePending` already runs off the event loop, but it needs the result of the write, which `logQueue.flushLines` does not report.
+## Cost
 
-## Test
+While a node's standard error is full, closed or on a full disk, that node refuses `CONFIG SET`, `CLIENT KILL`, `SCRIPT FLUSH`, `SLOWLOG RESET` and every route of the role `admin`, including backups and profiles.
+A closed pipe or terminal needs a restart. Reads and writes are unaffected. Those commands now have two records each.
 
-`TestAcknowledgedActionHasAuditRecordAfterCrashWithFullStandardError` in `test/cli` is expected to fail. Its pipe is full from the node's start until its exit, so the result does not depend on when the signal arrives.
-It first checks that the same command has its record in a regular file. It does not cover the overflow of the queue.
+A reload is never delayed, since it may revoke access. Its records, results and failed logins are not dropped, but a crash during the blockage loses them.
+
+## Tests
+
+`cli.TestAcknowledgedActionHasAuditRecordAfterCrashWithFullStandardError`, `TestActionsAreRefusedUntilStandardErrorIsDrained` and `TestBlockingLogWriterRepeatsFailedWrites`.

@@ -2,13 +2,18 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -46,11 +51,38 @@ func TestAcknowledgedActionHasAuditRecordAfterCrashWithFullStandardError(t *test
 	log, err := io.ReadAll(reader)
 	testutil.RequireNoError(t, err)
 
-	knownissue.ExpectFailure(t, func() error {
-		if actionError != nil { // An action that is refused or unanswered needs no record.
-			t.Logf("SLOWLOG RESET returned %v", actionError)
-			return nil
+	if actionError == nil { // An action that is refused needs no record.
+		testutil.RequireNoError(t, checkRecord(log))
+	}
+}
+
+func TestActionsAreRefusedUntilStandardErrorIsDrained(t *testing.T) {
+	d := startDeployment(t)
+	reader, writer := openFullPipe(t)
+	d.restartFirstNode(func(command *exec.Cmd) { command.Stderr = writer })
+	client, adminClient := d.connectClient(0), d.getAdmin(0)
+	getSettings := func() map[string]string {
+		settings, err := client.ConfigGet(t.Context(), "*").Result()
+		testutil.RequireNoError(t, err)
+		return settings
+	}
+	initialSettings := getSettings()
+	for _, arguments := range [][]any{
+		{"CONFIG", "SET", "notify-keyspace-events", "KEA"}, {"CONFIG", "SET", "slowlog-max-len", 1}, {"SLOWLOG", "RESET"}, {"SCRIPT", "FLUSH"},
+		{"CLIENT", "KILL", "ID", 1 << 40}, {"CLIENT", "KILL", "127.0.0.1:1"},
+	} {
+		if err := client.Do(t.Context(), arguments...).Err(); !redis.HasErrorPrefix(err, "OVERLOADED the audit log") {
+			t.Errorf("%v returned %v, expected a refusal", arguments, err)
 		}
-		return checkRecord(log)
-	})
+	}
+	if settings := getSettings(); !maps.Equal(settings, initialSettings) {
+		t.Errorf("the refused commands changed the settings from %v to %v", initialSettings, settings)
+	}
+	if err := adminClient.SetScheme(t.Context(), "auto"); !errors.Is(err, admin.ErrUnavailable) || !strings.Contains(err.Error(), "audit log") {
+		t.Errorf("POST /scheme returned %v, expected a refusal", err)
+	}
+	d.storeSeat(0)
+
+	go func() { _, _ = io.Copy(io.Discard, reader) }() // It ends when the pipe is closed.
+	d.waitUntil(func(ctx context.Context) error { return client.Do(ctx, "SLOWLOG", "RESET").Err() })
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -50,7 +51,7 @@ const (
 	AggregateAll Aggregation = iota
 	// AggregateConsecutive sums the polls of one action, until a different action without AggregateAll occurs.
 	AggregateConsecutive
-	// AggregateNone writes each occurrence. The caller must bound their rate, for example with WritePending.
+	// AggregateNone writes each occurrence. The caller must bound their rate, for example with WriteEvent.
 	AggregateNone
 )
 
@@ -101,6 +102,8 @@ type Log struct {
 	handler slog.Handler
 	// outputMutex orders the writes. It is locked before mutex.
 	outputMutex sync.Mutex
+	// writeStartTime is nil unless writeGroups is writing.
+	writeStartTime atomic.Pointer[time.Time]
 
 	// mutex is never held during a write.
 	mutex             sync.Mutex
@@ -115,7 +118,7 @@ type Log struct {
 	batchLimiter *rate.Limiter
 }
 
-// New returns a Log that writes to logger, whatever its level.
+// New returns a Log that writes to logger, whatever its level. The output of logger must block until it has a record, and may not drop one.
 func New(logger *slog.Logger) *Log {
 	return &Log{
 		handler: logger.Handler(), groupCounts: map[Kind]int{}, batchLimiter: rate.NewLimiter(rate.Every(batchInterval), maxBatchBurst),
@@ -150,10 +153,10 @@ func (l *Log) RecordEvent(event Event) {
 	repetitions.indexes[key], repetitions.groups = len(repetitions.groups), append(repetitions.groups, group{Event: key})
 	l.groupCounts[event.Kind]++
 	if l.summaryTimer == nil {
-		l.summaryTimer = time.AfterFunc(summaryInterval, l.WriteSummary)
+		l.summaryTimer = time.AfterFunc(summaryInterval, l.endInterval)
 	}
 	if l.pending = append(l.pending, group{event, 1, now}); !hasWriter {
-		go l.WritePending()
+		go l.writePending()
 	}
 }
 
@@ -165,11 +168,11 @@ func (l *Log) beginActionLocked(action Event) {
 	}
 }
 
-// WritePending returns once the first occurrences of all recorded events are written.
-func (l *Log) WritePending() { l.writeGroups(func() {}) }
+// writePending returns once the first occurrences of all recorded events are written.
+func (l *Log) writePending() { l.writeGroups(func() {}) }
 
-// WriteSummary is WritePending for the repetitions too, and ends the summaryInterval. A node calls it before it exits.
-func (l *Log) WriteSummary() { l.writeGroups(l.endIntervalLocked) }
+// endInterval is writePending for the repetitions too, and ends the summaryInterval.
+func (l *Log) endInterval() { l.writeGroups(l.endIntervalLocked) }
 
 func (l *Log) endIntervalLocked() {
 	l.pending = l.actions.drainGroups(l.accesses.drainGroups(l.pending))
@@ -184,6 +187,9 @@ func (l *Log) endIntervalLocked() {
 func (l *Log) writeGroups(prepareLocked func()) {
 	l.outputMutex.Lock()
 	defer l.outputMutex.Unlock()
+	now := time.Now()
+	l.writeStartTime.Store(&now)
+	defer l.writeStartTime.Store(nil)
 	l.mutex.Lock()
 	prepareLocked()
 	groups := l.pending

@@ -17,6 +17,7 @@ const (
 )
 
 // WriteFailedLogins returns once all recorded events of KindFailedLogin are written, which takes up to batchInterval.
+// If the output is blocked, it returns after writeTimeout more, and the events stay pending.
 func (l *Log) WriteFailedLogins() {
 	l.mutex.Lock()
 	if l.batchWritten == nil {
@@ -29,7 +30,7 @@ func (l *Log) WriteFailedLogins() {
 	}
 	written := l.batchWritten
 	l.mutex.Unlock()
-	<-written
+	_ = l.waitUntilWritten(written, batchInterval) // The login is refused in either case.
 }
 
 // endBatchLocked moves the repetitions of failed logins to pending.

@@ -3,11 +3,13 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 
 	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/frontend/commandstats"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
 // newAuditEvent has only the code of err, since its message may quote an argument.
@@ -51,29 +53,38 @@ func (c *connection) auditLogin(name string, err error) {
 	}
 }
 
-// auditActionStart precedes an action whose effect would outlast a crash of this node.
-func (c *connection) auditActionStart(detail string) {
+// auditActionStart precedes the effect of an action, which must not run after an error.
+func (c *connection) auditActionStart(detail string) error {
 	event := c.call.newAuditEvent(audit.KindAction, nil)
-	event.Outcome, event.Detail, event.Aggregation = audit.OutcomeStarted, detail, audit.AggregateNone
-	c.server.options.Audit.RecordEvent(event)
-	c.pipeline.reader.RunBlocking(c.server.options.Audit.WritePending)
+	event.Outcome, event.Detail = audit.OutcomeStarted, detail
+	if err := c.writeActionEvent(event); err != nil {
+		return fmt.Errorf("OVERLOADED %w%s", err, resp.RefusalSuffix)
+	}
+	return nil
+}
+
+// writeActionEvent suspends only this connection.
+func (c *connection) writeActionEvent(event audit.Event) (err error) {
+	// SCRIPT FLUSH has no detail and takes no round trip, so a writer's loop would flood the log.
+	if event.Detail != "" || c.getRole() >= config.RoleAdmin {
+		event.Aggregation = audit.AggregateNone
+	}
+	c.pipeline.reader.RunBlocking(func() { err = c.server.options.Audit.WriteEvent(event) })
+	return err
 }
 
 // newAuditedHandler records each call of handle as an action. formatDetail, unless nil, describes one that may have taken effect.
-// The record of such a call is written before its reply.
+// handle must call auditActionStart.
 func newAuditedHandler(handle handler, formatDetail func(arguments [][]byte, reply []byte) string) handler {
 	return func(c *connection, arguments [][]byte) ([]byte, error) {
 		reply, err := handle(c, arguments)
 		event := c.call.newAuditEvent(audit.KindAction, err)
 		switch {
 		case err == nil || event.Outcome == "UNKNOWN" || errors.Is(err, net.ErrClosed):
-			if event.Aggregation = audit.AggregateNone; formatDetail != nil {
+			if formatDetail != nil {
 				event.Detail = formatDetail(arguments, reply)
-			} else if c.getRole() < config.RoleAdmin { // SCRIPT FLUSH takes no round trip, so a writer's loop would flood the log.
-				event.Aggregation = audit.AggregateAll
 			}
-			c.server.options.Audit.RecordEvent(event)
-			c.pipeline.reader.RunBlocking(c.server.options.Audit.WritePending)
+			_ = c.writeActionEvent(event) // The result stays pending, and the output has the start.
 			return reply, err
 		case event.Outcome == "NOPERM" && c.transaction.isOpen: // The error becomes an element of the reply to EXEC.
 			event.Kind = audit.KindRefusal

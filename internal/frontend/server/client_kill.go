@@ -16,10 +16,11 @@ import (
 
 func (c *connection) handleClientKill(arguments [][]byte) (_ []byte, err error) {
 	if len(arguments) == 3 {
-		if c.killClients(newAddressFilter(string(arguments[2]))) == 0 {
-			return nil, errors.New("ERR No such client")
+		count, err := c.killClients(arguments, newAddressFilter(string(arguments[2])))
+		if err == nil && count == 0 {
+			err = errors.New("ERR No such client")
 		}
-		return replyOK, nil
+		return replyOK, err
 	}
 	filters := map[string]clientFilter{"skipme": func(client *connection) bool { return client != c }}
 	for pair := range slices.Chunk(arguments[2:], 2) {
@@ -31,7 +32,8 @@ func (c *connection) handleClientKill(arguments [][]byte) (_ []byte, err error) 
 			return nil, err
 		}
 	}
-	return resp.AppendInteger(nil, int64(c.killClients(slices.Collect(maps.Values(filters))...))), nil
+	count, err := c.killClients(arguments, slices.Collect(maps.Values(filters))...)
+	return resp.AppendInteger(nil, int64(count)), err
 }
 
 func newAddressFilter(address string) clientFilter {
@@ -79,7 +81,10 @@ func (s *Server) parseUserFilter(name string) (clientFilter, error) {
 }
 
 // killClients closes the connections that match all filters, and returns their number. c itself first gets its replies.
-func (c *connection) killClients(filters ...clientFilter) int {
+func (c *connection) killClients(arguments [][]byte, filters ...clientFilter) (int, error) {
+	if err := c.auditActionStart(formatParameters(arguments, nil)); err != nil {
+		return 0, err
+	}
 	var clients []*connection
 	c.pipeline.reader.RunBlocking(func() { // Thousands of system calls would delay the other fibers.
 		clients = c.server.selectConnections(filters...)
@@ -91,7 +96,7 @@ func (c *connection) killClients(filters ...clientFilter) int {
 		}
 	})
 	c.isQuitting = slices.Contains(clients, c)
-	return len(clients)
+	return len(clients), nil
 }
 
 // formatKillDetail describes a successful CLIENT KILL.
@@ -100,5 +105,5 @@ func formatKillDetail(arguments [][]byte, reply []byte) string {
 	if resp.Type(reply[0]) == resp.TypeInteger {
 		count = bytes.TrimSpace(reply[1:])
 	}
-	return fmt.Sprintf("closed %s: %s", count, bytes.Join(arguments[2:], []byte(" ")))
+	return fmt.Sprintf("closed %s: %s", count, formatParameters(arguments, nil))
 }

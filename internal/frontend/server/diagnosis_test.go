@@ -162,12 +162,17 @@ refusal user=writer action=slowlog|len outcome=NOPERM
 refusal user=writer action=slowlog|reset outcome=NOPERM
 refusal user=writer action=client|kill outcome=NOPERM
 refusal user=writer action=config|set outcome=NOPERM
+action user=writer action=script|flush outcome=started
 action user=writer action=script|flush outcome=ok
 action user=writer action=config|set outcome=ERR
 login user=root action=auth outcome=ok
+action user=root action=config|set outcome=started detail="SLOWLOG-max-len 1"
 action user=root action=config|set outcome=ok detail="SLOWLOG-max-len 1"
+action user=root action=slowlog|reset outcome=started
 action user=root action=slowlog|reset outcome=ok
+action user=root action=slowlog|reset outcome=started
 action user=root action=slowlog|reset outcome=ok
+action user=root action=client|kill outcome=started detail="USER writer"
 action user=root action=client|kill outcome=ok detail="closed 0: USER writer"
 `
 	commonFields := regexp.MustCompile("time=.* msg=audit event=| count=1| client=" + client.socket.LocalAddr().String())

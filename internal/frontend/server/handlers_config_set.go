@@ -36,10 +36,7 @@ var settableParameters = []settableParameter{
 
 func (c *connection) parseNotificationFlags(value []byte) (func() error, error) {
 	flags, err := pubsub.ParseFlags(string(value))
-	return func() error {
-		c.auditActionStart(notificationParameter + " " + string(value))
-		return c.storeNotificationFlags(flags)
-	}, err
+	return func() error { return c.storeNotificationFlags(flags) }, err
 }
 
 func newSlowLogParser(minimum, maximum int64, setValue func(*slowlog.Log, int64)) valueParser {
@@ -79,6 +76,7 @@ func (c *connection) handleConfigSet(arguments [][]byte) (_ []byte, err error) {
 			return nil, newConfigSetError(settableParameters[index].name, err)
 		}
 	}
+	err = c.auditActionStart(formatParameters(arguments, nil))
 	for _, applyValue := range updates {
 		if applyValue != nil && err == nil {
 			err = applyValue()
@@ -91,7 +89,7 @@ func newConfigSetError(parameterName string, cause error) error {
 	return fmt.Errorf("ERR CONFIG SET failed (possibly related to argument '%s') - %w", parameterName, cause)
 }
 
-// formatParameters describes a CONFIG SET whose names and values are valid.
+// formatParameters describes a CONFIG SET or CLIENT KILL whose arguments are valid.
 func formatParameters(arguments [][]byte, _ []byte) string {
 	return string(bytes.Join(arguments[2:], []byte(" ")))
 }

@@ -63,6 +63,9 @@ func (c *connection) handleScriptFlush(arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 3 || len(arguments) == 3 && !isKeyword(arguments[2], "sync") && !isKeyword(arguments[2], "async") {
 		return nil, errors.New("ERR SCRIPT FLUSH only support SYNC|ASYNC option") // the text of Redis
 	}
+	if err := c.auditActionStart(""); err != nil {
+		return nil, err
+	}
 	c.server.compileOptions.Scripts.RemoveScripts()
 	return replyOK, nil
 }

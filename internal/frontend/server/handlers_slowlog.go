@@ -44,6 +44,9 @@ func (c *connection) handleSlowLogLength([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleSlowLogReset([][]byte) ([]byte, error) {
+	if err := c.auditActionStart(""); err != nil {
+		return nil, err
+	}
 	c.server.slowLog.RemoveEntries()
 	return replyOK, nil
 }
