@@ -1,12 +1,17 @@
-# A read is refused for an unknown write that its connection never had
+# A command is refused for an unknown write that its connection never had
 
-**Open.** **Found** by the recorded histories of a model's checker at 5fc3621d, once in two runs. A model that reviewed the fixes of outages saw it once too, on a connection that only read.
+**Found** by the recorded histories of a model's checker at 5fc3621d, about once in two runs. A model that reviewed the fixes of outages saw it once too, on a connection that only read.
 
-**Symptom.** While nodes were killed, an `MGET` of several partitions got "NOQUORUM an earlier write of this connection on the same key has an unknown outcome". No earlier command of that connection got `-UNKNOWN` within 5 s.
-The refusal has no effect, and every check of data and order passed.
+**Symptom.** While nodes were killed, a read got "NOQUORUM an earlier write of this connection on the same key has an unknown outcome". No command of that connection got `-UNKNOWN`. The refusal had no effect.
 
-**Cause.** Not traced. By reading, a read-only transaction can count as a write.
+**Cause.** A node died with one piece of a transaction. That piece blocked its keys, and every command on them was refused, although the other piece then gave the transaction a result or a refusal.
+[The earlier fix](key-stays-refused-after-fault.md#an-acknowledged-transaction) ended the block at that reply, but only for commands that arrived after it.
+In the traced history the transaction was a read-only `onetrip_exec`, which ran as a write. It was refused 0.4 s after the kill, and so was a script that had waited for the new route.
 
-The same run had 60 failed commands at a healthy site while two others were paused. The first shown was a transaction on hot keys with `-UNKNOWN`, and the next ones were refused behind it, as in [row O4](carts-get-noquorum-with-a-majority.md).
+**Fix.** If a lost piece has a partner on another route, the session's hold awaits that partner, and takes the commands that must follow. They run in order once the transaction has an outcome, and are refused only if it has none.
+The keys of lost writes are now counted apart from those of answered ones, so that an outcome ends exactly the blocks of its own pieces.
 
-**Test.** None yet.
+**Cost.** Nothing changes until a link fails. Then a command behind such a piece waits, for at most 1.9 s, where it was refused at once. Its reply had to wait for the transaction's anyway.
+A later command of that connection that shares a key with a waiting one waits too.
+
+**Tests.** `router.TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered` failed before. `TestCommandsBehindLostPieceAreRefusedIfNoPieceHasAnOutcome` and `TestAnsweredTransactionReleasesNoKeyOfAnotherLostWrite` guard the order.

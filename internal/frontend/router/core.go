@@ -50,6 +50,8 @@ type core struct {
 	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
 	unknownWrites map[sessionKey]uint64
 	lostWrites    []lostWrite
+	// lostKeyCounts has the number of lostWrites on each key, which is blocked for every task of that session.
+	lostKeyCounts map[sessionKey]int
 
 	entryBuffer  []entry
 	flows        map[flowKey]*flow
@@ -89,6 +91,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		throttles:        map[placement.PartitionID]*throttle{},
 		keyCounts:        map[placement.PartitionID]int64{},
 		unknownWrites:    map[sessionKey]uint64{},
+		lostKeyCounts:    map[sessionKey]int{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			owners: listOwners(nil), holds: map[Session]*hold{}, spanningReads: map[Session]map[order.KeyHash]*spanningRead{},

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"math"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -26,26 +25,62 @@ func (c *core) deferUnknownReply(r *request) {
 		c.answerRequest(r, ReplyUnknown)
 		return
 	}
-	c.lostWrites = append(c.lostWrites, lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation), transaction: r.transaction})
+	lost := lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation), transaction: r.transaction}
+	c.lostWrites = append(c.lostWrites, lost)
 	c.requestBytes += getChargedBytes(&r.operation)
-	c.recordUnknownWrite(r.flow.key.session, &r.task, math.MaxUint64)
+	c.countLostKeys(&lost, 1)
+	if connection := r.requester.connection; connection != nil {
+		connection.BlockKeys(lost.keys)
+	}
+	if r.hold == nil && r.hasPartnerOnOtherRoute() {
+		c.holdSuccessorsOfPieces(r.flow)
+	}
+	c.scheduleHold(r.hold)
 	c.finishRequest(r)
 }
 
-// answerLostWrites sends the replies that are due. The keys of the other lost writes stay blocked for every task.
+// hasPartnerOnOtherRoute reports whether r is a piece whose transaction may still get an outcome if the route of r fails.
+func (r *request) hasPartnerOnOtherRoute() bool {
+	return r.transaction != nil && slices.ContainsFunc(r.transaction.pieces, func(piece *request) bool {
+		return piece != nil && (piece.state != stateOutstanding || piece.flow.route != r.flow.route)
+	})
+}
+
+// holdSuccessorsOfPieces makes the session's hold await the outstanding writes of f that are pieces, and so their partners.
+// The tasks behind them are then refused only if no partner gives its transaction an outcome.
+func (c *core) holdSuccessorsOfPieces(f *flow) {
+	for r := f.first; r != nil; r = r.next {
+		if r.transaction != nil && r.state == stateOutstanding && r.isWrite() {
+			c.awaitRequest(r)
+		}
+	}
+	c.awaitDependentRequests(c.holds[f.key.session])
+}
+
+// countLostKeys takes a delta of 1 when lost joins lostWrites, and of -1 when it leaves.
+func (c *core) countLostKeys(lost *lostWrite, delta int) {
+	for _, key := range lost.keys {
+		blocked := sessionKey{lost.session, key}
+		if c.lostKeyCounts[blocked] += delta; c.lostKeyCounts[blocked] == 0 {
+			delete(c.lostKeyCounts, blocked)
+		}
+	}
+}
+
+// answerLostWrites sends the replies that are due, and unblocks the keys of the pieces whose transaction has an outcome.
 func (c *core) answerLostWrites() {
 	c.lostWrites = slices.DeleteFunc(c.lostWrites, func(lost lostWrite) bool {
-		if c.now < lost.deadline && !lost.transaction.hasOutcome() {
-			return false
+		if !lost.transaction.hasOutcome() {
+			if c.now < lost.deadline {
+				return false
+			}
+			c.blockSessionKeys(lost.session, lost.keys, c.taskCount)
 		}
 		c.requestBytes -= getChargedBytes(&lost.operation)
-		c.blockSessionKeys(lost.session, lost.keys, c.taskCount)
+		c.countLostKeys(&lost, -1)
 		c.sendReply(lost.requester, ReplyUnknown)
 		return true
 	})
-	for index := range c.lostWrites {
-		c.blockSessionKeys(c.lostWrites[index].session, c.lostWrites[index].keys, math.MaxUint64)
-	}
 	if len(c.lostWrites) == 0 {
 		c.lostWrites = nil
 	}

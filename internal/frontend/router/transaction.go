@@ -89,7 +89,7 @@ func (c *core) receivePieceReply(t *transaction, reply Reply) {
 	if t.isAnswered = true; reply.Outcome == replica.OutcomeUnknown {
 		c.recordUnknownWrite(t.session, &t.task, c.taskCount)
 	} else if len(c.lostWrites) > 0 && t.pendingCount > 0 {
-		c.deferredSteps = append(c.deferredSteps, c.answerLostWrites)
+		c.answerLostWrites()
 	}
 	c.sendReply(t.requester, reply)
 }

@@ -35,8 +35,9 @@ func (c *core) blockSessionKeys(session Session, keys []order.KeyHash, lastIndex
 }
 
 func (c *core) isBehindUnknownWrite(r *request) bool {
-	return len(c.unknownWrites) > 0 && slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool {
-		return r.index <= c.unknownWrites[sessionKey{r.flow.key.session, key}]
+	return len(c.unknownWrites)+len(c.lostKeyCounts) > 0 && slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool {
+		blocked := sessionKey{r.flow.key.session, key}
+		return r.index <= c.unknownWrites[blocked] || c.lostKeyCounts[blocked] > 0
 	})
 }
 
