@@ -10,8 +10,18 @@ from the former master and subscribes once at the new one, which fails without a
 
 **Fix.** While no node serves, each shows the topology of the nodes that it reaches, which is that from before the outage. The router's link tells a neighbour without a majority from a dead one.
 
-**What remains.** The library still subscribes only once if its master really changes during an outage: when that node stops, or in the moment between two nodes' loss of their majority.
-`clients.TestNodeRedisClusterKeepsShardChannelIfMasterStopsDuringOutage` is the expected failure. It showed in 3 of 3 runs that outlasted the library's topology refresh by 4 s.
-The channel survived one run that healed 6 s after the kill, and two runs with the kill and no outage.
+## A master that stops during the outage
 
-**Tests.** `clients.TestNodeRedisClusterKeepsShardChannelAfterOutage` runs the library through an outage of 15 s, and `server.TestMasterIsUnchangedWhileNoNodeOfSiteServes` checks the topology.
+The library also subscribes only once if its master really changes: when that node stops, or in the moment between two nodes' loss of their majority.
+The node closed that connection without a reply, and node-redis resends only the subscriptions that were acknowledged.
+That showed in 3 of 3 runs that outlasted the library's topology refresh by 4 s.
+
+**Fix.** At the deadline, the node acknowledges an `SSUBSCRIBE` of node-redis and those that have arrived behind it, runs no other command, and closes the connection.
+The library then repeats them at each reconnection. The guarantee holds: a connection gets every message until it is closed.
+Keeping the command pending was not built, since the channels would be lost if the new master stopped at any time during the outage.
+
+**Cost.** During an outage, node-redis's `sSubscribe` resolves and the connection then reports an error, where the call was rejected before.
+The library still loses a channel if its connection breaks in the 4 s before the first acknowledgement, as it would with Redis in a shorter time.
+
+**Tests.** `clients.TestNodeRedisClusterKeepsShardChannelAfterOutage` and `TestNodeRedisClusterKeepsShardChannelIfMasterStopsDuringOutage` run the library.
+`server.TestMasterIsUnchangedWhileNoNodeOfSiteServes` checks the topology, and `TestShardChannelsOfNodeRedisAreAcknowledgedBeforeTheCloseWithoutFeed` the replies.

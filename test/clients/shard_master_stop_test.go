@@ -3,7 +3,6 @@ package clients
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -17,5 +16,5 @@ func TestNodeRedisClusterKeepsShardChannelIfMasterStopsDuringOutage(t *testing.T
 	nodes := cluster.GetFile().Nodes
 	output := runNodeScript(t, "shard_master_stop.js", "node-redis-cluster", nodes[0].ClientAddress, nodes[1].ClientAddress,
 		nodes[len(nodes)-1].ClientAddress, clustertest.BuildExecutable(t), cluster.GetDataDirectory())
-	knownissue.ExpectIntermittentFailure(t, func() error { return parsePrintedError(output) })
+	requireNoOutput(t, output)
 }

@@ -147,6 +147,8 @@ func (c *connection) readRequests() (isFinished bool) {
 	for !c.isQuitting && (c.hasCapacity || c.waitForReplyMemory()) {
 		arguments, err := c.requests.ReadRequest()
 		switch {
+		case c.subscriber.isClosedBefore(arguments, err):
+			return true
 		case err == nil && c.endStepwiseExec(arguments):
 		case err == nil:
 			c.dispatchCommand(arguments)

@@ -248,6 +248,23 @@ func TestSubscribeWithoutFeedClosesWithoutReply(t *testing.T) {
 	client.expectClosed()
 }
 
+func TestShardChannelsOfNodeRedisAreAcknowledgedBeforeTheCloseWithoutFeed(t *testing.T) {
+	options := newTestOptions()
+	options.RequestTimeout = 100 * time.Millisecond
+	server, sources := startPubSubServer(t, options)
+	sources.isDown.Store(true)
+	for _, laterCommands := range [][]string{nil, {"PING", "SSUBSCRIBE d"}} {
+		client := server.connectClient()
+		client.runScript("CLIENT SETINFO LIB-NAME node-redis => OK")
+		client.sendCommands(append([]string{"SSUBSCRIBE a", "SSUBSCRIBE b c"}, laterCommands...)...)
+		client.expectReplies("[ssubscribe a 1]", "[ssubscribe b 2]", "[ssubscribe c 3]")
+		client.expectClosed()
+	}
+	otherLibrary := server.connectClient()
+	otherLibrary.sendCommands("SSUBSCRIBE a")
+	otherLibrary.expectClosed()
+}
+
 func TestPubSubObeysRoles(t *testing.T) {
 	options, users := newLoginOptions(t)
 	server, _ := startPubSubServer(t, options)

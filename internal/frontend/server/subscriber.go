@@ -31,6 +31,8 @@ type subscriber struct {
 	permissions permissionCache
 	// shouldRetry is guarded by pipeline.mutex.
 	shouldRetry bool
+	// unfollowedCount is the number of shard channels that acknowledgeUnfollowed has acknowledged.
+	unfollowedCount int
 }
 
 func (c *connection) openSubscriber() *subscriber {
@@ -75,14 +77,43 @@ func newSubscribeHandler(kind pubsub.Kind) handler {
 			return nil, nil
 		}
 		defer s.finishChange()
-		for deadline := c.getDeadline(); !s.Subscribe(kind, arguments[1:]); c.arrivals.startBacklog(time.Now()) {
-			if c.isQuitting = !c.pipeline.waitUntil(deadline, s.takeRetryLocked); c.isQuitting {
-				c.server.options.Logger.Debug("closing a subscriber, since the node cannot follow the events of every partition", "client", c.remoteAddress)
-				return nil, nil
-			}
+		switch {
+		case s.unfollowedCount == 0 && s.subscribeByDeadline(kind, arguments[1:]):
+		case kind == pubsub.KindShardChannel && c.hasLibraryName("node-redis"):
+			s.acknowledgeUnfollowed(arguments[1:])
+		default:
+			c.isQuitting = true
 		}
 		return nil, nil
 	}
+}
+
+// subscribeByDeadline returns false, without effect, if the node does not receive the events of names by the request's deadline.
+func (s *subscriber) subscribeByDeadline(kind pubsub.Kind, names [][]byte) (isSubscribed bool) {
+	c := s.connection
+	for deadline := c.getDeadline(); !s.Subscribe(kind, names); c.arrivals.startBacklog(time.Now()) {
+		if !c.pipeline.waitUntil(deadline, s.takeRetryLocked) {
+			c.server.options.Logger.Debug("closing a subscriber, since the node cannot follow the events of every partition", "client", c.remoteAddress)
+			return false
+		}
+	}
+	return true
+}
+
+// acknowledgeUnfollowed acknowledges shard channels without subscribing, just before the connection is closed. node-redis
+// moves each to a new master with a single SSUBSCRIBE, and repeats only the acknowledged ones when it reconnects.
+func (s *subscriber) acknowledgeUnfollowed(names [][]byte) {
+	for _, name := range names {
+		s.unfollowedCount++
+		push := resp.AppendBulk(resp.AppendBulk(resp.AppendArrayHeader(nil, 3), "ssubscribe"), name)
+		s.SendPush(resp.AppendInteger(push, int64(s.CountSubscriptions(pubsub.KindShardChannel)+s.unfollowedCount)))
+	}
+}
+
+// isClosedBefore reports whether the connection ends instead of running the result of ReadRequest. After
+// acknowledgeUnfollowed, it runs only the SSUBSCRIBE commands that have already arrived. s may be nil.
+func (s *subscriber) isClosedBefore(arguments [][]byte, readError error) bool {
+	return s != nil && s.unfollowedCount > 0 && (readError != nil || !isKeyword(arguments[0], "ssubscribe"))
 }
 
 func newUnsubscribeHandler(kind pubsub.Kind) handler {
