@@ -8,4 +8,10 @@ var collectionCommandMutations = []mutation{
 	{"pops: a waiter ignores the alert close_notify", "frontend/server/blocking.go",
 		"c.readAhead.err != nil || fiber", "fiber",
 		"frontend/server.TestWaiterThatSendsCloseNotifyPopsNothing"},
+	{"pops: Sidekiq removes jobs that it cannot add again", "command/execute.go",
+		" && x.evaluateReinsertion()", "",
+		"command.TestSidekiqLosesNoJobWhenItMovesOne"},
+	{"pops: the simulated reinsertion gets the discount of the removal's pages", "command/sidekiq_removal.go",
+		"pageOverlay{state, x.collections.pages}, pageBuffer{}, 0", "state, x.collections.pages, 0",
+		"command.TestSidekiqLosesNoJobWhenItMovesOne"},
 }

@@ -225,7 +225,7 @@ func (x *executor) executeProgram() (isApplied bool) {
 		return false
 	}
 	x.loadKeys()
-	for runCount := 1; x.evaluateWatches() && x.evaluateChecks() && x.evaluateSettlement(); runCount++ {
+	for runCount := 1; x.evaluateWatches() && x.evaluateChecks() && x.evaluateSettlement() && x.evaluateReinsertion(); runCount++ {
 		if isApplied = x.runInstructions() && !x.scripts.needsRerun; isApplied {
 			break
 		}

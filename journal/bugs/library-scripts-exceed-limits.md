@@ -24,6 +24,37 @@ Charging each page once would leave the repeated scans of other commands unbound
 
 **Cost.** An endless script now occupies its partition five times as long.
 
-**What remains.** The batches are unbounded and the limits are not, so a larger backlog still fails at each attempt. The manual gives the sizes.
+**Tests.** `TestBatchesOfQueueLibrariesAreWithinTheLimits`, `TestScriptIsChargedOnceForTheValueThatItExtends`, `TestArgumentsOfCallsAreLimited`, `buffered_page_charge_test.go`.
 
-**Tests.** `TestBatchesOfQueueLibrariesAreWithinTheLimits`, `TestScriptIsChargedOnceForTheValueThatItExtends`, `TestArgumentsOfCallsAreLimited`, `buffered_page_charge_test.go`. `TestGroupBeyondTheStepLimitIsMoved` is expected to fail.
+## Sidekiq
+
+Higher limits only moved the loss. The removal of a range takes logarithmic time, while each `ZADD` writes a random page of the member index. So the first transaction admitted sets that the second could not restore.
+The second also has about 50 bytes more for each job than the first one's reply, and both have 4 MiB.
+
+**Fix,** under cluster version 2. A transaction that only reads and removes the members of one score, all of which contain `"jid":`, first runs both of Sidekiq's transactions without effect.
+It is refused unless the second fits a request and seven eighths of the work limit. The error names `ZREM`. A priority queue with other members keeps working at any size.
+
+The first attempt charged the pages of the removal as buffered. It admitted 13,007 jobs beside 300 others, which the real second transaction then refused. They are now charged as stored.
+
+| Other jobs in the set | Jobs admitted, of 95 bytes | Of 195 | Of 495 |
+| --- | --- | --- | --- |
+| 0 | 22,675 | 10,781 | 7,500 |
+| 300 | 8,788 | 6,210 | 4,804 |
+| 20,000 | 6,562 | 4,452 | 3,691 |
+
+A bisection found these to within 60. At each, the second transaction passed before, during and after the sweep of the removed range.
+
+**Cost.** That removal reads its range twice, and does the work of the second transaction. The margin refuses some removals whose jobs would just have fitted.
+As with Redis, Sidekiq still loses those jobs if its second transaction fails for another reason, such as an outage.
+
+**Tests.** `TestSidekiqLosesNoJobWhenItMovesOne` and `TestRemovalOfOneScoreIsRefusedOnlyForSidekiqAfterTheFinalization`.
+
+## No limit admits every backlog
+
+BullMQ's and asynq's scripts still fail above the sizes in the manual. Nothing is lost, since the script is undone. `TestGroupBeyondTheStepLimitIsMoved` is expected to fail.
+
+1. Each script makes at least one call for each job of a backlog that has no bound. So its work exceeds any fixed limit for some backlog.
+2. A script is atomic, so no part of it may commit by itself. A shorter reply to its `ZRANGE` or `SMEMBERS` would be a wrong answer, and asynq would delete the tasks that it had not seen.
+3. Without a limit, every later command on the queue's slot waits for that work at every replica, beyond its deadline of 4 s. The replay after a restart repeats it.
+
+So the server can only choose the size at which the script is refused. Redis runs it by blocking all its clients.

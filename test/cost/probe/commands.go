@@ -67,7 +67,7 @@ func buildState() *commandtest.State {
 		"SADD {k}longset $value", "ZADD {k}longsorted 1 $value", "XADD {k}longstream 1 f "+longWords["$value"][100:], "XGROUP CREATE {k}longstream g 0",
 		"XGROUP CREATE {k}stream g 0 MKSTREAM", "XGROUP CREATE {k}groups g 0 MKSTREAM")
 	for first := 1; first < memberCount; first += repeatCount {
-		runTemplates(first, "RPUSH {k}list |#|", "HSET {k}hash |# #|", "SADD {k}set |#|", "ZADD {k}sorted |# #|")
+		runTemplates(first, "RPUSH {k}list |#|", "HSET {k}hash |# #|", "SADD {k}set |#|", "ZADD {k}sorted |# #|", `ZADD {k}jobs |1 {"jid":#}|`)
 	}
 	for index := 1; index <= memberCount; index++ {
 		if runTemplates(index, "XADD {k}stream # f v"); index <= repeatCount {
@@ -122,5 +122,7 @@ func listRewriteRequests() (requests []request) {
 			return commands
 		}})
 	}
-	return requests
+	return append(requests, request{name: "removal of Sidekiq's jobs", buildCommands: func() [][][]byte {
+		return [][][]byte{expandTemplate("ZRANGEBYSCORE {k}jobs 1 1", 0), expandTemplate("ZREMRANGEBYSCORE {k}jobs 1 1", 0)}
+	}})
 }
