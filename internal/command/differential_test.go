@@ -166,7 +166,7 @@ func TestTableMatchesRedis(t *testing.T) {
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")
 		prefix := fmt.Sprintf("*1 *10 %s :%d *%d%s :%d :%d :%d ", spec.Name, spec.Arity, len(spec.Flags), flags, spec.FirstKey, spec.LastKey, spec.KeyStep)
-		if spec.Name == "xgroup" || spec.Name == "xinfo" { // Redis has flags and keys only for their subcommands.
+		if spec.Name == "xgroup" || spec.Name == "xinfo" || spec.Name == "memory" { // Redis has flags and keys only for their subcommands.
 			prefix = fmt.Sprintf("*1 *10 %s :%d ", spec.Name, spec.Arity)
 		} else if spec.FindKeys != nil && spec.FirstKey > 0 { // The table has a fixed first key instead of the flag.
 			prefix = fmt.Sprintf("*1 *10 %s :%d *%d%s +movablekeys ", spec.Name, spec.Arity, len(spec.Flags)+1, flags)

@@ -24,6 +24,9 @@ var formSeeds = flag.Uint64("form-seeds", 1, "number of random sequences of each
 // backlogTemplates cover the stream command that Redis lacks.
 var backlogTemplates = []string{"XADD key newid entryfields", "XGROUP CREATE key g1 0", "XBACKLOG STREAMS key key readid readid", "XBACKLOG GROUP g1 STREAMS key >"}
 
+// memoryTemplates cover the command whose results differ from those of Redis.
+var memoryTemplates = []string{"SET key value", "RPUSH key member member", "ZADD key 1 member", "DEL key", "MEMORY USAGE key", "MEMORY USAGE key SAMPLES 0"}
+
 // commandForm is one way to send a data command. run returns the reply that the command would have alone.
 type commandForm struct {
 	name                    string
@@ -191,7 +194,7 @@ func TestEveryCommandIsAlikeInEveryForm(t *testing.T) {
 			uncovered[spec.Name] = true
 		}
 	}
-	for groupIndex, templates := range append(listTemplateGroups(), backlogTemplates) {
+	for groupIndex, templates := range append(listTemplateGroups(), backlogTemplates, memoryTemplates) {
 		for seed := range 2 * *formSeeds {
 			random, d := newGenerator(seed<<8+uint64(groupIndex), keyCount), newDatabase(t)
 			random.hasSeveralSlots = seed%2 == 1

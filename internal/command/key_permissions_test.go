@@ -20,7 +20,7 @@ var commandsWithoutKeyCheck = strings.Fields(`auth client cluster command config
 func listSampleCalls(spec *registry.Spec) (calls [][][]byte) {
 	tails := []string{
 		"2 1 1", "2 1 1 1 1", "1 2 1 1", "2 1 1 LEFT", "1 2 1 1 LEFT", "STREAMS 1 1 0 0", "GROUP 1 1 STREAMS 1 1 0 0", "GROUP 1 STREAMS 1 1 0 0",
-		"STREAM 1", "DESTROY 1 1", "return 2 1 1 1", returnDigest + " 2 1 1 1", "1 MSET 1 1 1 1", "1 EXISTS", "onetrip_exec 2 1 1 3 MGET 1 2",
+		"STREAM 1", "USAGE 1", "DESTROY 1 1", "return 2 1 1 1", returnDigest + " 2 1 1 1", "1 MSET 1 1 1 1", "1 EXISTS", "onetrip_exec 2 1 1 3 MGET 1 2",
 	}
 	for argumentCount := range 8 {
 		tails = append(tails, strings.Repeat("1 ", argumentCount))

@@ -1,16 +1,17 @@
 # Parts of the listed libraries fail
 
-Row R4, and the script `worker_exits_after_outage`. Models that tested the libraries and the clients found them. All are open, and `TestListedLibrariesRunWhole` has an expected failure for each.
+Row R4, and the script `worker_exits_after_outage`. Models that tested the libraries and the clients found them. `TestListedLibrariesRunWhole` has a case for each.
+
+asynq's `GetQueueInfo` failed because its script calls `MEMORY USAGE`. Cluster version 2 has that command, which samples a collection's first entries as Redis does (`TestMemoryUsage`). The others are open.
 
 | Call | Cause | What a fix needs |
 | --- | --- | --- |
-| asynq's `GetQueueInfo` | Its script calls `MEMORY USAGE` | A new command |
 | `reset` of limits | Its script calls `KEYS` | A script that reads every partition |
 | rq's `Queue.empty` and `Queue.delete` | Its script builds keys outside the slots of `KEYS` | Undeclared keys in any slot |
 | `onetrip_exec` on two slots in a pipeline of ioredis's cluster client | The library refuses it by its own table of keys | A change in the library, or another encoding of the call |
 | A busy rq or Celery worker whose site is cut off for 5 s | Both exit at an error reply. Celery pops a task and then records it, so a refusal in between loses it | A change in the library; see below |
 
-The first three are new features, and ioredis sends nothing for the fourth.
+The first two are new features, and ioredis sends nothing for the third.
 
 ## No reply keeps a busy worker running
 

@@ -50,10 +50,10 @@ func TestListedLibrariesRunWhole(t *testing.T) {
 		defer func() { testutil.RequireNoError(t, errors.Join(client.Close(), inspector.Close())) }()
 		_, err := client.Enqueue(asynq.NewTask("inspected", nil))
 		testutil.RequireNoError(t, err)
-		knownissue.ExpectFailure(t, func() error {
-			_, err := inspector.GetQueueInfo("default")
-			return err
-		})
+		info, err := inspector.GetQueueInfo("default")
+		if testutil.RequireNoError(t, err); info.Pending != 1 || info.MemoryUsage <= 0 {
+			t.Errorf("the queue has %d pending tasks and %d bytes, expected 1 task and a positive size", info.Pending, info.MemoryUsage)
+		}
 	})
 	t.Run("an rq worker outlasts an outage of its site", func(t *testing.T) {
 		skipWithoutPythonModule(t, "rq")

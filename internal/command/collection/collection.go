@@ -34,6 +34,7 @@ type Collection interface {
 	Open(store btree.Store, descriptor []byte) error
 	Save(buffer []byte, unusedGeneration btree.Generation) ([]byte, error)
 	GetCount() int
+	EstimateBytes(sampleCount int) (byteCount, visitedCount int, err error)
 	RemoveAll() error
 	SweepGarbage(slotBudget int) error
 	VerifyPages() error
@@ -78,6 +79,12 @@ func (b *base) GetPageCount() int { return b.forest.GetPageCount() }
 
 // GetGeneration returns the generation of the stored pages, as btree.Forest.GetGeneration does.
 func (b *base) GetGeneration() btree.Generation { return b.forest.GetGeneration() }
+
+// EstimateBytes returns the stored size, as btree.Forest.EstimateBytes does.
+func (b *base) EstimateBytes(sampleCount int) (byteCount, visitedCount int, err error) {
+	byteCount, visitedCount = b.forest.EstimateBytes(sampleCount)
+	return byteCount, visitedCount, b.forest.GetError()
+}
 
 // HasGarbage reports whether SweepGarbage has pages to free.
 func (b *base) HasGarbage() bool { return b.forest.HasGarbage() }

@@ -1,4 +1,4 @@
-// Package keyspace has the commands that test, rename and delete keys of any type.
+// Package keyspace has the commands that test, measure, rename and delete keys of any type.
 package keyspace
 
 import (
@@ -20,6 +20,7 @@ var Family = registry.Family{
 		{Name: "delifeq", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write fast"), KeyRange: registry.OneKey, Parse: parseDelIfEq},
 		{Name: "rename", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write"), KeyRange: registry.TwoKeys, Run: runRename, Traits: registry.TraitRewritesValue},
 		{Name: "renamenx", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write fast"), KeyRange: registry.TwoKeys, Run: runRenameIfAbsent, Traits: registry.TraitRewritesValue},
+		memorySpec,
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
 		registry.OpcodeType: {WordCount: 1, Traits: registry.TraitReadOnly, RunKey: runType},

@@ -3,6 +3,7 @@
 package btree
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -93,6 +94,25 @@ func (f *Forest) GetTree(kind Kind) *Tree { return &f.trees[kind] }
 
 // GetPageCount returns the number of rows that the forest has beside its descriptor, garbage included.
 func (f *Forest) GetPageCount() int { return int(f.cache.pageCount) }
+
+// EstimateBytes extrapolates the size of each tree but the garbage from its first sampleCount entries, or from all if that is 0.
+func (f *Forest) EstimateBytes(sampleCount int) (byteCount, visitedCount int) {
+	const entryOverheadBytes = 8
+	for kind := range kindGarbage {
+		entryCount, sampledBytes := f.trees[kind].GetCount(), 0
+		sampledCount := min(cmp.Or(sampleCount, entryCount), entryCount)
+		if sampledCount == 0 {
+			continue
+		}
+		f.trees[kind].VisitRange(0, sampledCount, false, func(entry Entry) bool {
+			sampledBytes += entryOverheadBytes + entry.GetTotalLength()
+			return true
+		})
+		byteCount += sampledBytes + sampledBytes/sampledCount*(entryCount-sampledCount)
+		visitedCount += sampledCount
+	}
+	return byteCount, visitedCount
+}
 
 // GetGeneration returns the generation of the stored pages. It is meaningful after Open or Save, if GetPageCount is not 0.
 func (f *Forest) GetGeneration() Generation { return f.cache.generation }
