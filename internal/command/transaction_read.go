@@ -16,3 +16,21 @@ func (t *Transaction) CompileAsRead(watches []Watch) (Operation, error) {
 	}
 	return operation, err
 }
+
+// MergeReads returns one read-only transaction of reads, whose reply is the array of their replies.
+// isMerged is false if one of them is no plain command, or if they exceed the limits of a transaction.
+func MergeReads(reads []*Operation) (merged Operation, isMerged bool) {
+	var compiled program
+	compiled.startTransaction()
+	byteCount := 0
+	for _, read := range reads {
+		var decoded program
+		if byteCount += len(read.Payload); byteCount > MaxRequestBytes || decoded.decodePayload(read.Payload) != nil || decoded.isTransaction {
+			return Operation{}, false
+		}
+		compiled.addInstruction(&decoded.instructions[0])
+	}
+	merged, err := compiled.buildMultiKeyWrite(reads[0].Slot)
+	merged.Kind, merged.IsMultiSlot = KindRead, true
+	return merged, err == nil
+}

@@ -1,6 +1,6 @@
 # A pipeline of chained reads and writes is slow, or refused
 
-**Partly fixed.** **Found by** a model that traced the failures of `faults.TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` on busy machines. It is a regression since 05be01f4.
+**Fixed.** **Found by** a model that traced the failures of `faults.TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` on busy machines. It is a regression since 05be01f4.
 
 ## Symptom
 
@@ -27,7 +27,7 @@ The first twelve failures all had interleaved predecessors. Why they failed, and
 
 Most refusals are timeouts in `expireRequests` with `isQueuedBehindPieces`. The connection then refuses its unsubmitted input in `refuseIfOverloaded`.
 
-## A partial fix
+## A first, partial fix
 
 Most of the delay came from 2299a06c, not from 6231a20e. On an idle machine with round trips of 20 ms, 200 pairs took 0.13 s just before that commit, and 1.5 s with all later fixes.
 That commit lets a piece offer while a request between it and the previous piece has no attempt. A trace showed that each failure was such a request whose own predecessor, a piece, was not assigned yet.
@@ -46,8 +46,29 @@ The process test then still failed in CI, with "the command's hash slot moved wh
 although the next `INCR` repeated it anyway. Those reads now follow the watches. On another machine, 200 pairs then took 0.17 to 0.24 s after the first pipeline.
 The unchanged process test ran on 8 cores beside three others: it passed 33 of 34 runs with that change, 5 of 8 without, and 26 of 26 at 6a67d0c6. The one failure was a `-NOQUORUM`, whose cause is unknown.
 
-The router could also delay the write until the read is answered, which was not attempted.
-
-**Test.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` requires 200 pairs to pass, and has an expected failure at 600.
-
 With the same 200 pairs in chains of four keys, the process test passed 8 of 8 runs on the cores where it had failed every run. That lighter workload was not adopted.
+
+## The fix
+
+The process test failed in CI again, in its twelfth round. With two copies on five busy cores, it failed 2 of 2 runs, and so did 6a67d0c6. So the remaining cause was the chain itself:
+each transaction waits for its predecessor's negotiation and then for its exchange of inputs, which took 5 to 10 ms a link there.
+
+`router/spanning_chain.go` builds no such chain.
+
+- Once a chain has 16 transactions in one partition, or over 16 unanswered reads, a write waits for the reads before it instead of converting them. Another operation on that write's keys converts them as before.
+- If one of over 16 connected reads has changed, all are repeated as one read-only transaction. No write follows them yet, so a merged read that exceeds a limit is repeated one by one.
+- A dependent read that would be held during a slot move joins its chain as changed. Without that, any hold of the session converted the whole chain, and 2 of 9 runs still failed.
+
+No message changes, so it applies at once. With three copies on five busy cores, the unchanged process test then passed 12 of 12 runs, and a pipeline typically took 0.3 s.
+
+| Rejected by reasoning | Reason |
+| --- | --- |
+| Always defer the write | `MGET a b` and `SET a` would take two round trips instead of one. Hence the bound of 16 |
+| Merge the reads, and send the writes at once | Five values can exceed the limit of a reply, and the reads could then not be repeated |
+| Watch the chain again after a slot move | The new owner's watch can fail too while the rows arrive, so that needs a count of attempts |
+
+**Cost.** A write behind a long chain waits for up to three round trips: a preliminary read, the snapshot, and the merged read. A changed read behind a merged one waits for its reply.
+
+**What it does not cover.** A pipeline that is held from its first reads on, or in which another command follows each write, still becomes a chain. So does one of writes, such as `MSET`s.
+
+**Tests.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` now requires 600 pairs. Those of `router/spanning_chain_test.go` cover the parts, with four mutations.

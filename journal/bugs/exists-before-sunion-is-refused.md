@@ -22,9 +22,9 @@ Letting converted reads wait for the window was not built, since they would stil
 
 **Tests.** `nodesim.TestPipelineOfAlternatingExistsAndSunionGetsNoError` and `router.TestSnapshotOfOnePartitionFollowsThatOfAnEarlierRead`. The latter replaces a test of the conversion.
 
-## What remains
+## With a writer
 
-**Open.** A model that reviewed the fix found that the same pipeline is still refused while another client writes `{s}2`, which is no key of the `EXISTS`.
+**Fixed.** A model that reviewed the fix found that the same pipeline is still refused while another client writes `{s}2`, which is no key of the `EXISTS`.
 With 20 writes a second, on real processes:
 
 | Pairs | Now, errors in each run | 05be01f4 |
@@ -37,7 +37,8 @@ Writes of an unrelated key cause no error. An `MGET` in place of the `EXISTS` is
 
 The write fails the watch of the `SUNION`, and `repeatConnectedReads` then converts its predecessors as well as its successors. Their keys have not changed.
 Repeating only the changed read and its successors would spare the earlier reads, but most of such a pipeline are successors. Converted reads would have to wait for the window. Neither was attempted.
+Such reads are now [repeated as one transaction](chained-reads-are-refused.md#the-fix).
 
 A pipeline of 1,000 `MGET a b` alone also gets 345 to 552 errors while `a` is written, as the manual's limits of hot keys allow. At 05be01f4 that showed only once the cluster had run a transaction across partitions.
 
-**Test.** `nodesim.TestPipelineOfExistsAndSunionGetsNoErrorWhileASetIsWritten` is expected to fail.
+**Test.** `nodesim.TestPipelineOfExistsAndSunionGetsNoErrorWhileASetIsWritten`.

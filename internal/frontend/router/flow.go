@@ -28,8 +28,9 @@ type flow struct {
 	isForwarded bool
 
 	first, last, firstWaiting *request
-	// observerCounts is nil until hasObserver has run.
+	// observerCounts is nil, and observerCount zero, until hasObserver has run.
 	observerCounts map[order.KeyHash]int
+	observerCount  int
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int

@@ -54,6 +54,8 @@ type task struct {
 	index uint64
 	// wasHeld is set once the task has waited for a slot move.
 	wasHeld bool
+	// isMerged is set in the task of mergeReads, which its session's spanningReads already have.
+	isMerged bool
 }
 
 type request struct {

@@ -10,13 +10,18 @@ import (
 
 // A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
 // after it, and repeated with it. Before any other operation on its keys starts, it is repeated at once, as a transaction.
-// See spanning_start.go for the order of their snapshots.
+// See spanning_start.go for the order of their snapshots, and spanning_chain.go for long chains of reads.
 
 // orderAfterReads precedes the routing of t, and reports whether it has started t itself.
 func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
 	earlier, operation := c.listEarlierReads(session, t), &t.operation
-	isPlainRead := operation.Kind == command.KindRead && !operation.HasScript && !operation.IsMultiSlot && t.requester.receiveReply == nil && c.holds[session] == nil
-	if len(earlier) > 0 && isPlainRead && c.startDependentRead(&spanningRead{task: *t, session: session, predecessors: earlier}) {
+	isPlainRead := operation.Kind == command.KindRead && !operation.HasScript && !operation.IsMultiSlot && t.requester.receiveReply == nil
+	switch {
+	case len(earlier) == 0, slices.ContainsFunc(earlier, (*spanningRead).isWrite):
+	case isPlainRead:
+		c.startDependentRead(&spanningRead{task: *t, session: session, predecessors: earlier})
+		return true
+	case c.deferWrite(session, t, earlier):
 		return true
 	}
 	for _, read := range earlier {
@@ -33,7 +38,7 @@ func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRe
 		}
 	}
 	switch reads := c.spanningReads[session]; {
-	case len(reads) == 0, t.operation.Kind == command.KindStaleRead: // That never waits for earlier operations.
+	case len(reads) == 0, t.isMerged, t.operation.Kind == command.KindStaleRead: // That never waits for earlier operations.
 	case t.operation.HasScript:
 		for _, read := range reads {
 			addRead(read)
@@ -49,29 +54,33 @@ func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRe
 
 func compareReads(a, b *spanningRead) int { return cmp.Compare(a.index, b.index) }
 
-// startDependentRead returns false if the read has several keys, and would be held.
-func (c *core) startDependentRead(read *spanningRead) bool {
-	if len(read.operation.Keys) > 1 {
-		if read.operation.MaySpanSlots() {
-			read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
-		} else {
-			read.parts = []command.Operation{read.operation}
-			c.claimSlot(&read.parts[0])
-		}
-		if !c.areOwnersKnown(read.parts) {
-			return false
-		}
+// startDependentRead treats a read that would be held as changed.
+func (c *core) startDependentRead(read *spanningRead) {
+	hasSeveralKeys := len(read.operation.Keys) > 1
+	if hasSeveralKeys && read.operation.MaySpanSlots() {
+		read.parts, read.partIndexes, _ = command.SplitRead(read.operation, c.table) // routeTask reports the error.
+	} else if hasSeveralKeys {
+		read.parts = []command.Operation{read.operation}
+		c.claimSlot(&read.parts[0])
 	}
-	for _, predecessor := range read.predecessors {
-		predecessor.successors = append(predecessor.successors, read)
-	}
-	if c.registerRead(read); len(read.parts) > 0 {
+	switch c.linkRead(read); {
+	case hasSeveralKeys && !c.areOwnersKnown(read.parts), c.holds[read.session].conflictsWith(&read.operation):
+		read.awaitedCount = 1 // It takes no snapshot.
+		c.failSpanningRead(read, ReplyChanged)
+	case hasSeveralKeys:
 		c.startWatches(read)
-	} else {
+	default:
 		c.scheduleSnapshots(read)
 		c.routeTask(read.session, read.deriveTask(read.operation, func(reply Reply) { c.completeRead(read, reply) }))
 	}
-	return true
+}
+
+// linkRead registers read as the successor of its predecessors.
+func (c *core) linkRead(read *spanningRead) {
+	for _, predecessor := range read.predecessors {
+		predecessor.successors = append(predecessor.successors, read)
+	}
+	c.registerRead(read)
 }
 
 // completeRead takes the reply of each part, or one reply for the whole read.
@@ -82,14 +91,20 @@ func (c *core) completeRead(read *spanningRead, replies ...Reply) {
 	read.replies = replies
 	for pending := []*spanningRead{read}; len(pending) > 0; pending = pending[1:] {
 		next := pending[0]
-		if next.isFinished || next.replies == nil || slices.ContainsFunc(next.predecessors, func(p *spanningRead) bool { return !p.isFinished }) {
+		if next.isFinished || next.replies == nil && !next.isWrite() || slices.ContainsFunc(next.predecessors, func(p *spanningRead) bool { return !p.isFinished }) {
+			continue
+		}
+		if next.isWrite() {
+			c.deferredSteps = append(c.deferredSteps, func() { c.repeatConnectedReads(next) })
 			continue
 		}
 		pending = append(pending, next.successors...)
 		if !next.hasSnapshot { // It has failed.
 			c.scheduleSnapshots(next.successors...)
 		}
-		c.finishRead(next)
+		if c.finishRead(next); next.members != nil {
+			continue
+		}
 		for index, done := range newPartCallbacks(len(next.replies), next.partIndexes, next.requester.done) {
 			c.sendReply(requester{done: done}, next.replies[index])
 		}
@@ -99,16 +114,38 @@ func (c *core) completeRead(read *spanningRead, replies ...Reply) {
 // repeatConnectedReads starts read again, and with it each unfinished read that it is ordered with.
 func (c *core) repeatConnectedReads(read *spanningRead) {
 	var connected []*spanningRead
-	for pending := []*spanningRead{read}; len(pending) > 0; pending = pending[1:] {
-		if next := pending[0]; !next.isFinished {
-			connected, pending = append(connected, next), append(append(pending, next.predecessors...), next.successors...)
-			c.finishRead(next)
+	for _, next := range listConnectedReads([]*spanningRead{read}, -1) {
+		if c.finishRead(next); next.members == nil {
+			connected = append(connected, next)
 		}
+		connected = append(connected, next.members...)
 	}
 	slices.SortFunc(connected, compareReads)
 	for _, next := range connected {
-		c.routeTaskAgain(next.session, &next.task)
+		if next.isWrite() && c.isTooLateToStart(&next.task) {
+			c.sendReply(next.requester, ReplyOverloaded)
+		} else {
+			c.routeTaskAgain(next.session, &next.task)
+		}
 	}
+}
+
+// listConnectedReads returns the unfinished ones of reads, and those that they are ordered with. A negative maxCount is no limit.
+func listConnectedReads(reads []*spanningRead, maxCount int) (connected []*spanningRead) {
+	isListed := map[*spanningRead]bool{}
+	addReads := func(added []*spanningRead) {
+		for index := 0; index < len(added) && len(connected) != maxCount; index++ {
+			if read := added[index]; !read.isFinished && !isListed[read] {
+				connected, isListed[read] = append(connected, read), true
+			}
+		}
+	}
+	addReads(reads)
+	for index := 0; index < len(connected); index++ {
+		addReads(connected[index].predecessors)
+		addReads(connected[index].successors)
+	}
+	return connected
 }
 
 // routeTaskAgain is routeTask for a task that later ones of its session may follow already. They would not be ordered with a
@@ -121,6 +158,12 @@ func (c *core) routeTaskAgain(session Session, t *task) {
 }
 
 func (c *core) finishRead(read *spanningRead) {
+	if read.isWrite() {
+		c.requestBytes -= getChargedBytes(&read.operation)
+	}
+	for _, changed := range read.changedSuccessors {
+		c.deferredSteps = append(c.deferredSteps, func() { c.repeatChangedRead(changed) })
+	}
 	read.isFinished, read.predecessors, read.successors = true, nil, nil
 	c.unregisterRead(read)
 }

@@ -27,8 +27,10 @@ type spanningRead struct {
 	partIndexes []uint16
 	// predecessors are the session's latest earlier reads on its keys. successors is the inverse relation.
 	predecessors, successors []*spanningRead
-	replies                  []Reply
-	watch                    command.WatchID
+	// members are the reads that this one merges. changedSuccessors are repeated once it is answered.
+	members, changedSuccessors []*spanningRead
+	replies                    []Reply
+	watch                      command.WatchID
 	// awaitedCount is the number of watches and preliminary reads without a successful reply.
 	awaitedCount                                             int
 	hasPreliminaryReads, hasSnapshot, hasChanged, isFinished bool
@@ -68,7 +70,7 @@ func (c *core) deriveAwaitedTask(read *spanningRead, operation command.Operation
 func (c *core) startReadParts(read *spanningRead) {
 	// A slot may have moved while the watches started. No hold would await a part with those claims.
 	if slices.ContainsFunc(read.parts, func(part command.Operation) bool { return c.table.Supersedes(part.Claims) }) {
-		c.repeatConnectedReads(read)
+		c.failSpanningRead(read, ReplyChanged)
 		return
 	}
 	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
@@ -93,7 +95,7 @@ func (c *core) startReadParts(read *spanningRead) {
 
 func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
 	if bytes.Equal(reply.Data, ReplyChanged.Data) {
-		read.hasChanged, c.deferredSteps = true, append(c.deferredSteps, func() { c.repeatConnectedReads(read) })
+		read.hasChanged, c.deferredSteps = true, append(c.deferredSteps, func() { c.repeatChangedRead(read) })
 	} else {
 		c.completeRead(read, reply)
 	}

@@ -21,7 +21,7 @@ func (c *core) startSnapshots(pending []*spanningRead) {
 	lacksSnapshot := func(read *spanningRead) bool { return !read.hasSnapshot && !read.isFinished }
 	for pending = slices.Clip(pending); len(pending) > 0; pending = pending[1:] {
 		read := pending[0]
-		if !lacksSnapshot(read) || read.awaitedCount > 0 || c.startPreliminaryReads(read) || slices.ContainsFunc(read.predecessors, lacksSnapshot) {
+		if !lacksSnapshot(read) || read.isWrite() || read.awaitedCount > 0 || c.startPreliminaryReads(read) || slices.ContainsFunc(read.predecessors, lacksSnapshot) {
 			continue
 		}
 		read.hasSnapshot, pending = true, append(pending, read.successors...)
@@ -77,6 +77,7 @@ func (f *flow) countObserver(r *request, delta int) {
 	if f.observerCounts == nil || !r.observesSeveralKeys() {
 		return
 	}
+	f.observerCount += delta
 	for _, key := range listRecordedKeys(&r.operation) {
 		if f.observerCounts[key] += delta; f.observerCounts[key] == 0 {
 			delete(f.observerCounts, key)

@@ -57,5 +57,7 @@ func (c *core) pruneUnknownWrites() {
 			oldestIndex = min(oldestIndex, h.tasks[index].index)
 		}
 	}
-	maps.DeleteFunc(c.unknownWrites, func(_ sessionKey, lastIndex uint64) bool { return lastIndex < oldestIndex })
+	maps.DeleteFunc(c.unknownWrites, func(key sessionKey, lastIndex uint64) bool {
+		return lastIndex < oldestIndex && c.spanningReads[key.session] == nil // Those may be routed again.
+	})
 }

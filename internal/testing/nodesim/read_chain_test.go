@@ -9,11 +9,10 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// Each MGET shares a key with the next one, and the INCR behind it makes it a transaction.
+// Each MGET shares a key with the next one, and an INCR of its other key follows it.
 func TestPipelinedChainOfReadsAndWritesGetsNoError(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 4, func(t *testing.T, p procedure) {
 		time.Sleep(settlingDuration)
@@ -36,6 +35,6 @@ func TestPipelinedChainOfReadsAndWritesGetsNoError(t *testing.T) {
 			return err
 		}
 		testutil.RequireNoError(t, checkChain(200))
-		knownissue.ExpectIntermittentFailure(t, func() error { return checkChain(600) })
+		testutil.RequireNoError(t, checkChain(600))
 	})
 }

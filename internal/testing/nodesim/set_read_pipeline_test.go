@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -47,6 +46,6 @@ func TestPipelineOfExistsAndSunionGetsNoErrorWhileASetIsWritten(t *testing.T) {
 			return replies.checkCodes(2*pairCount, "OK")
 		}
 		testutil.RequireNoError(t, checkDuringWrites("{s}3"))
-		knownissue.ExpectFailure(t, func() error { return checkDuringWrites("{s}2") })
+		testutil.RequireNoError(t, checkDuringWrites("{s}2"))
 	})
 }

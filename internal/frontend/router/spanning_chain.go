@@ -1,0 +1,120 @@
+package router
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+)
+
+// Transactions that share keys are negotiated and executed one after another, so a long chain of repeated reads would outlast its
+// deadline. A write therefore waits for the replies of such a chain, and reads that no started operation follows are repeated as one
+// transaction. Both are nodes among the spanningReads, so repeatConnectedReads still orders them before any other operation.
+
+// maxChainLength is the number of a session's reads that are repeated one by one, which saves a write behind them a round trip.
+const maxChainLength = 16
+
+// deferWrite reports whether t, which follows the reads earlier, is a write that now waits for them.
+func (c *core) deferWrite(session Session, t *task, earlier []*spanningRead) bool {
+	if t.operation.Kind != command.KindWrite || t.operation.HasScript || t.index != c.taskCount || !c.isLongChain(earlier) {
+		return false
+	}
+	c.requestBytes += getChargedBytes(&t.operation)
+	c.linkRead(&spanningRead{task: *t, session: session, predecessors: earlier})
+	return true
+}
+
+// isWrite reports whether read stands for a deferred write.
+func (read *spanningRead) isWrite() bool { return read.operation.Kind == command.KindWrite }
+
+// isLongChain reports whether repeating reads would extend a chain beyond maxChainLength.
+func (c *core) isLongChain(reads []*spanningRead) bool {
+	connected := listConnectedReads(reads, maxChainLength+1)
+	return len(connected) > maxChainLength || slices.ContainsFunc(connected, func(read *spanningRead) bool {
+		return read.isWrite() || read.members != nil || slices.ContainsFunc(read.parts, func(part command.Operation) bool {
+			f := c.flows[flowKey{read.session, part.Partition}]
+			return f != nil && f.hasObserver(&part) && f.observerCount >= maxChainLength
+		})
+	})
+}
+
+// repeatChangedRead repeats read, whose watch has failed, and those that it is ordered with.
+func (c *core) repeatChangedRead(read *spanningRead) {
+	connected := listConnectedReads([]*spanningRead{read}, -1)
+	if index := slices.IndexFunc(connected, func(next *spanningRead) bool { return next.members != nil }); index >= 0 {
+		// Starting that transaction again for each later read could starve its members.
+		connected[index].changedSuccessors = append(connected[index].changedSuccessors, read)
+	} else if len(connected) <= maxChainLength || !c.mergeReads(connected) {
+		c.repeatConnectedReads(read)
+	}
+}
+
+// mergeReads replaces the reads among connected by one transaction, and reports whether it could.
+func (c *core) mergeReads(connected []*spanningRead) bool {
+	slices.SortFunc(connected, compareReads)
+	members := slices.DeleteFunc(slices.Clone(connected), (*spanningRead).isWrite)
+	operations := make([]*command.Operation, len(members))
+	for index, member := range members {
+		operations[index] = &member.operation
+	}
+	operation, isMerged := command.MergeReads(operations)
+	if !isMerged {
+		return false
+	}
+	merged := &spanningRead{session: members[0].session, members: members}
+	merged.task = *members[0].deriveTask(operation, func(reply Reply) {
+		c.deferredSteps = append(c.deferredSteps, func() { c.completeMergedRead(merged, reply) })
+	})
+	merged.index, merged.isMerged = members[len(members)-1].index, true // It follows whatever any member follows.
+	for _, member := range members {
+		c.finishRead(member)
+	}
+	c.registerRead(merged)
+	for _, write := range connected {
+		if write.isWrite() {
+			write.predecessors = []*spanningRead{merged}
+			c.linkRead(write)
+		}
+	}
+	c.routeTask(merged.session, new(merged.task))
+	return true
+}
+
+// completeMergedRead repeats the members one by one after an error that only some of them may have caused, such as the limit of a reply.
+func (c *core) completeMergedRead(merged *spanningRead, reply Reply) {
+	if merged.isFinished {
+		return
+	}
+	isBlocked := func(key order.KeyHash) bool {
+		return merged.members[0].index <= c.unknownWrites[sessionKey{merged.session, key}]
+	}
+	replies := splitMergedReply(merged, reply)
+	if replies == nil || len(c.unknownWrites) > 0 && slices.ContainsFunc(listConflictingKeys(&merged.operation), isBlocked) {
+		c.repeatConnectedReads(merged)
+		return
+	}
+	for index, member := range merged.members {
+		c.sendReply(member.requester, replies[index])
+	}
+	c.completeRead(merged, reply)
+}
+
+// splitMergedReply returns a reply for each member, or nil.
+func splitMergedReply(merged *spanningRead, reply Reply) (replies []Reply) {
+	if reply.Outcome == replica.OutcomeOverloaded || bytes.Equal(reply.Data, ReplyNoQuorum.Data) {
+		return slices.Repeat([]Reply{reply}, len(merged.members))
+	}
+	count, remainder, err := resp.ParseArrayHeader(reply.Data)
+	for err == nil && count == len(merged.members) && len(replies) < count {
+		var element []byte
+		element, remainder, err = resp.SplitReply(remainder)
+		replies = append(replies, NewExecutedReply(element))
+	}
+	if err != nil {
+		return nil
+	}
+	return replies
+}

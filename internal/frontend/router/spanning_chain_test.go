@@ -1,0 +1,159 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+const (
+	chainLength = maxChainLength + 1
+	chainRead   = "EXISTS b d"
+)
+
+// submitChain submits chainLength reads, a write behind them, and returns with their watches unanswered.
+func submitChain(t *testing.T) *slotScript {
+	s := newSlotScript(t)
+	s.submitLines(slices.Repeat([]string{chainRead}, chainLength-1)...)
+	s.submitLines("EXISTS d b", "SET d 1")
+	s.expectSent(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength)...)
+	return s
+}
+
+// submitMergedChain is submitChain, after which the first watch fails. The last two sent operations are the pieces of the merged read.
+func submitMergedChain(t *testing.T) *slotScript {
+	s := submitChain(t)
+	for _, watch := range s.sent {
+		watch.done(ReplyChanged)
+	}
+	s.expectSent("[0:b]", "[1:d]")
+	return s
+}
+
+const firstMergedPiece = 2 * chainLength
+
+func (s *slotScript) answerMergedRead(reply string) {
+	s.answerSent(firstMergedPiece, reply)
+	s.answerSent(firstMergedPiece+1, reply)
+}
+
+func formatChainReply() string {
+	return fmt.Sprintf("*%d\r\n%s:1\r\n", chainLength, strings.Repeat(":2\r\n", chainLength-1))
+}
+
+func listSeparateTransactions(later ...string) []string {
+	return append(slices.Repeat([]string{"[0:b]", "[1:d]"}, chainLength), later...)
+}
+
+func TestWriteWaitsForTheRepliesOfALongChain(t *testing.T) {
+	s := submitChain(t)
+	for _, watch := range s.sent {
+		watch.done(replyOK)
+	}
+	s.expectSent(slices.Repeat([]string{"0:b", "1:d"}, chainLength)...)
+	for index := len(s.sent) - 1; index > 2*chainLength; index-- {
+		s.answerSent(index, ":1\r\n")
+	}
+	s.expectSent()
+	s.answerSent(2*chainLength, ":1\r\n")
+	s.expectSent("1:d=1")
+	s.answerSent(len(s.sent)-1, "+OK\r\n")
+	s.expectReply("EXISTS d b", ":2")
+	s.expectReply("SET d 1", "+OK")
+	s.expectIdle()
+}
+
+func TestWriteWaitsForAReadBehindALongChainOfTransactions(t *testing.T) {
+	s := newSlotScript(t)
+	for range maxChainLength {
+		s.submitLines(chainRead, "SET d 1")
+	}
+	s.runDeferredSteps()
+	s.submissions = nil
+	s.submitLines(chainRead, "SET d 2")
+	s.expectSent("0:b?", "1:d?")
+}
+
+func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
+	s := submitMergedChain(t)
+	s.answerMergedRead(formatChainReply())
+	s.expectSent("1:d=1")
+	s.answerSent(len(s.sent)-1, "+OK\r\n")
+	s.expectReply(chainRead, ":2")
+	s.expectReply("EXISTS d b", ":1")
+	s.expectIdle()
+}
+
+func TestOperationBehindADeferredWriteStartsTheChainInOrder(t *testing.T) {
+	for _, submit := range []func(*testing.T) *slotScript{submitChain, submitMergedChain} {
+		s := submit(t)
+		s.submitLines("GET d")
+		s.expectSent(listSeparateTransactions("1:d=1", "1:d")...)
+	}
+}
+
+func TestReplyToAMergedReadIsIgnoredOnceItsMembersAreRepeated(t *testing.T) {
+	s := submitMergedChain(t)
+	s.submitLines("GET d")
+	s.answerMergedRead(formatChainReply())
+	if s.runDeferredSteps(); len(s.completions) > 0 {
+		t.Errorf("%d replies are due; expected none", len(s.completions))
+	}
+}
+
+func TestMergedReadBeyondALimitIsRepeatedOneByOne(t *testing.T) {
+	s := submitMergedChain(t)
+	s.answerMergedRead(string(replyTooLarge))
+	s.expectSent(listSeparateTransactions("1:d=1")...)
+}
+
+func TestRefusalOfAMergedReadReachesEachMember(t *testing.T) {
+	s := submitMergedChain(t)
+	s.sent[firstMergedPiece].done(ReplyOverloaded)
+	s.expectSent("1:d=1")
+	s.expectReply(chainRead, "-OVERLOADED")
+	s.expectReply("EXISTS d b", "-OVERLOADED")
+}
+
+func TestChangedReadWaitsForAnEarlierMergedRead(t *testing.T) {
+	s := submitMergedChain(t)
+	s.submitLines("EXISTS b a")
+	s.expectSent("0:b?", "1:a?")
+	s.sent[len(s.sent)-1].done(ReplyChanged)
+	s.expectSent()
+	s.answerMergedRead(formatChainReply())
+	s.expectSent("[0:b]", "[1:a]", "1:d=1")
+}
+
+func TestMergedReadIsNotAcceptedForAMemberBehindAnUnknownWrite(t *testing.T) {
+	s := submitMergedChain(t)
+	s.blockSessionKeys(Session{Number: 1}, []order.KeyHash{order.HashKey([]byte("b"))}, chainLength-1)
+	s.pruneUnknownWrites()
+	s.answerMergedRead(formatChainReply())
+	s.expectReply(chainRead, string(replyBehindUnknown.Data))
+}
+
+func TestDeferredWriteIsRefusedOnceItIsTooLateToStart(t *testing.T) {
+	s := submitMergedChain(t)
+	s.now += RequestTimeout - MinExecutionTime
+	s.answerMergedRead(formatChainReply())
+	s.expectSent()
+	s.expectReply("SET d 1", "-OVERLOADED")
+	s.expectIdle()
+}
+
+func TestReadBehindAHeldOperationExtendsAChain(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1")
+	s.submitLines(slices.Repeat([]string{chainRead}, chainLength)...)
+	s.runDeferredSteps()
+	s.sent, s.submissions = s.submissions, nil
+	s.mergeTable(moveKey("a", 0))
+	s.submitLines("EXISTS d a")
+	s.expectSent()
+	s.refuseAsMoved(0)
+	s.expectSent("0:a=1", "[0:ba]", "[1:d]")
+}
