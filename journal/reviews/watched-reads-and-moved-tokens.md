@@ -6,7 +6,7 @@ A model that wrote none of them tested 70868226, 7ff7644f, dfa0c3d3, 21c941eb, d
 
 | Find | State |
 | --- | --- |
-| [`EXISTS` before `SUNION` is still refused](../bugs/exists-before-sunion-is-refused.md#what-remains) while the `SUNION`'s other key is written | Open |
+| [`EXISTS` before `SUNION` is still refused](../bugs/exists-before-sunion-is-refused.md#with-a-writer) while the `SUNION`'s other key is written | Open |
 | The simulated test of the predicted latency cut both directions of a link, and its predecessor one | Restored |
 | The manual still said that a later `SUNION` converts an `MGET` | Corrected |
 
