@@ -32,11 +32,12 @@ func (x *executor) runListKeys(i *registry.Instruction, rows rowformat.RowScanne
 	var err error
 	visitRow := func(storageKey, encoded []byte) bool {
 		stored, isLive := x.decodeListedRecord(encoded)
-		keyBounds := ExpiryBounds{stored.Tombstone, stored.Deadline}
+		keyBounds := ExpiryBounds{LatestTombstone: stored.Tombstone}
 		if isLive {
+			keyBounds.EarliestDeadline = stored.Deadline
 			examinedCount++
-		} else {
-			keyBounds = ExpiryBounds{LatestTombstone: max(stored.Tombstone, stored.Deadline)}
+		} else if stored.HasValue { // Any other deadline is that of a watch marker or a script's time.
+			keyBounds.LatestTombstone = max(stored.Tombstone, stored.Deadline)
 		}
 		if key := rowformat.GetClientKey(storageKey); (isLive || keyBounds.LatestTombstone > bounds.LatestTombstone) && registry.MatchPattern(i.Words[0], key) {
 			if bounds.MergeBounds(keyBounds); isLive {

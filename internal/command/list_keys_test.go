@@ -81,3 +81,13 @@ func TestKeysOmitsKeysThatTheTombstoneOfAMatchingKeyExpires(t *testing.T) {
 		}
 	}
 }
+
+// The record of a watched, absent key has the future deadline of its marker.
+func TestKeysListsExpiringKeysBesideAWatchedAbsentKey(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET {e}a 1 EX 600\nWATCH {e}absent")
+	const expected = "*1\r\n$4\r\n{e}a\r\n"
+	if reply := command.ReadSnapshot(database.state, database.getInterval(), compileLine(t, "KEYS *").Payload); string(reply) != expected {
+		t.Errorf("KEYS replies %q, expected %q", reply, expected)
+	}
+}
