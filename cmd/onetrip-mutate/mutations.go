@@ -21,6 +21,7 @@ var mutations = slices.Concat(
 	coordinatorMutations,
 	idleMutations,
 	deadlineMutations,
+	clockFaultMutations,
 	exchangeMutations,
 	expiryMutations,
 	fingerprintMutations,

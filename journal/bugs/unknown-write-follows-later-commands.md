@@ -49,13 +49,21 @@ A step now ends the node's leases, and only a message that echoes a later one re
 
 `TestLeaseEndsByUnknownReplyIfItsClockStandsStill` had required an abandoned write before any input, which no node can know. It now requires that from the step on.
 
+## A frozen middle node
+
+The middle node of a fallback route could freeze, hear the next hop again, and then pass on a write with a deadline that was late by the freeze. The sender had converted that deadline by a message from before the freeze,
+and the middle node converted it again by an offset from after it. No step of its protocol clock had to precede that, because it exchanges no probes with the next hop.
+
+It now keeps the offsets of its links inside the site for 3.1 s, and uses the one that it had when it sent the message which the write's header echoes. A queued batch keeps that offset too.
+If the link is newer than that message, it returns the write to its sender. No freeze has to be detected, and nothing new is sent.
+Resetting the links on a detected freeze was rejected, since that gives `-UNKNOWN` to all forwarded writes in flight.
+
+The cost is one comparison for each message inside a site and each forwarded request. After a freeze, the next hop refuses the writes that it has made too late.
+A write is also returned for one round trip after the link inside the site was reset. The tests are `TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply` and `TestQueuedWriteKeepsItsDeadlineAcrossFreeze`.
+
 ## What remains
 
-The middle node of a fallback route can freeze, hear the next hop again, and then pass on a write with a deadline that is late by the freeze. `TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply` is expected to fail.
-Its protocol clock need not have stepped by then, because those two nodes exchange no probes. It could detect the freeze from the next hop's header and reset its links.
-I did not build that: it gives `-UNKNOWN` to all forwarded writes in flight after any short freeze.
-
-A later command from a site whose protocol clock is behind can also precede the write (`TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind`). That clock steps at the next probe from one that is 250 ms ahead, so this takes a freeze or delayed probes.
+A later command from a site whose protocol clock is behind can precede the write (`TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind`). That clock steps at the next probe from one that is 250 ms ahead, so this takes a freeze or delayed probes.
 A frozen site cannot know the time without a round trip before each command. The other sites reject a timestamp below their closes, but a seal can commit it.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).

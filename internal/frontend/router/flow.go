@@ -161,9 +161,10 @@ func (c *core) advanceFlow(f *flow) {
 	}
 }
 
-// canUseRoute keeps a returned request from a replica that would return it again.
+// canUseRoute keeps a returned request from a replica that would return it again, and any from a link that cannot convert its deadline.
 func (f *flow) canUseRoute(selected route) bool {
-	return selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) &&
+	_, canConvertDeadline := selected.link.computeDeadlineCorrection(f.firstWaiting)
+	return canConvertDeadline && selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) &&
 		(!f.firstWaiting.wasReturned() || selected.isServing(f.key.partition))
 }
 

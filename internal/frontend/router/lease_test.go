@@ -2,13 +2,11 @@ package router
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // startUnproposedWrite returns a write of node 0 that waits at the replica of node 1.
@@ -165,23 +163,47 @@ func TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned(t *testing.T) {
 	}
 }
 
-// The write passes from node 0 through node 4, which hears node 5 again before it reads the write.
-func TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply(t *testing.T) {
+// startSilentFallbackRoute makes writes pass from node 0 through node 4 to the replica of node 5, which does not reply.
+func startSilentFallbackRoute(t *testing.T) (_ *simulation, middle *simulatedNode) {
 	s := newSimulation(t)
 	s.nodes[1].isServing, s.nodes[5].isSilent = false, true
 	s.runFor(time.Second)
-	frozen := s.nodes[4]
-	frozen.inbound[0].isStalled = true
-	write := s.submitWrite(1)
-	s.freezeUntilUnknown(frozen, write)
-	frozen.clockStepCount++
-	s.runFor(3 * tickInterval)
-	write.reply, frozen.inbound[0].isStalled = nil, false // The simulation's own check would fail the test.
-	s.runFor(4 * simulatedStep)
-	knownissue.ExpectFailure(t, func() error {
-		if write.canStartAttempt != nil && write.canStartAttempt() {
-			return errors.New("the replica may propose the write after its -UNKNOWN")
+	return s, s.nodes[4]
+}
+
+// The middle node hears node 5 again before it reads the write.
+func TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply(t *testing.T) {
+	for _, isReplicaRestarted := range []bool{false, true} {
+		s, frozen := startSilentFallbackRoute(t)
+		frozen.inbound[0].isStalled = true
+		write := s.submitWrite(1)
+		if s.freezeUntilUnknown(frozen, write); isReplicaRestarted {
+			s.killNode(s.nodes[5])
+			s.startNode(s.nodes[5])
 		}
-		return nil
-	})
+		frozen.clockStepCount++
+		s.runFor(3 * tickInterval)
+		frozen.inbound[0].isStalled = false
+		if s.runFor(4 * simulatedStep); write.canStartAttempt != nil && write.canStartAttempt() {
+			t.Error("the replica may propose the write after its -UNKNOWN")
+		}
+		s.runFor(RequestTimeout)
+		s.nodes[5].isSilent = false
+		s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
+	}
+}
+
+// The freeze is shorter than each lease, and the write is in the outbox of the middle node.
+func TestQueuedWriteKeepsItsDeadlineAcrossFreeze(t *testing.T) {
+	const freezeDuration = 4 * tickInterval
+	s, frozen := startSilentFallbackRoute(t)
+	s.nodes[5].inbound[frozen.id].isFull = true
+	write := s.submitWrite(1)
+	s.runFor(getDelay(0, frozen.id) + 2*simulatedStep)
+	frozen.isPaused = true
+	s.runFor(freezeDuration)
+	frozen.isPaused, frozen.startTime, s.nodes[5].inbound[frozen.id].isFull = false, frozen.startTime+freezeDuration, false
+	if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
+		t.Error("the replica may propose the write after its -UNKNOWN")
+	}
 }

@@ -68,6 +68,8 @@ type link struct {
 	// clockOffset is this node's clock at the receipt of the peer's fastest message, minus the peer's at its sending.
 	// It includes that message's delay, so it converts a deadline to a time of the peer's clock that is not later.
 	clockOffset time.Duration
+	// offsetHistory ascends by startTime. It is empty if isRemote.
+	offsetHistory []offsetSample
 	// peerSendTime is the peer's clock at the sending of its latest message.
 	peerSendTime time.Duration
 
@@ -176,7 +178,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 	c.renewLease(l, &received)
 	l.isReachable = isReachable
 	for index := range entries {
-		c.receiveEntry(l, &entries[index], received.clockOffset)
+		c.receiveEntry(l, &entries[index], received.clockOffset, received.echoedSendTime)
 	}
 	c.openRequestedLinks(received.requested)
 	if hasNewRoutes {
@@ -191,6 +193,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	clockOffset := c.now - l.peerSendTime
 	if received.senderToken != l.peerToken {
 		l.peerToken, l.receiveSequence, l.served, l.clockOffset = received.senderToken, 0, nil, clockOffset
+		l.offsetHistory = nil
 		c.abandonEntries(l)
 	}
 	if received.sequence != l.receiveSequence {
@@ -203,6 +206,9 @@ func (c *core) observeHeader(l *link, received *header) {
 	}
 	// The message was sent after the one that it echoes. That bound raises the offset after a suspend of the peer.
 	l.clockOffset = min(max(l.clockOffset, received.echoedSendTime-l.peerSendTime), clockOffset)
+	if !l.isRemote {
+		l.recordClockOffset(c.now)
+	}
 	l.isUsedByPeer = received.isInUse
 	l.receiveTime, l.suspicionTime = c.now, c.now+received.heartbeatInterval+suspicionMargin
 	if received.isReceiving { // otherwise the lease runs out, as it should when only this end's messages are lost
@@ -214,7 +220,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	c.recordKeyCounts(received.keyCounts)
 }
 
-func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Duration) {
+func (c *core) receiveEntry(l *link, received *entry, peerClockOffset, echoedSendTime time.Duration) {
 	if received.isReply {
 		if outstanding := l.outstanding[received.number]; outstanding != nil {
 			c.receiveReply(outstanding, received.reply)
@@ -227,5 +233,7 @@ func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Durat
 	l.activeUntil = c.now + RequestTimeout
 	received.operation.Deadline = c.startTime.Add(received.deadline - peerClockOffset)
 	received.operation.IsAbandoned = l.lease.hasExpired
-	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number, mayPassOn: !received.isLastHop})
+	c.submitOperation(received.session, received.operation, requester{
+		link: l, peerToken: l.peerToken, number: received.number, echoedSendTime: echoedSendTime, mayPassOn: !received.isLastHop,
+	})
 }

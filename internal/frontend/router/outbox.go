@@ -1,7 +1,9 @@
 package router
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
@@ -17,6 +19,8 @@ type batch struct {
 	entryCount uint32
 	// endNumber is above the number of every request in this batch and in earlier ones.
 	endNumber requestNumber
+	// minClockOffset is the highest link.clockOffset by which the deadline of a write that is passed on was corrected.
+	minClockOffset time.Duration
 }
 
 // outgoingMessage is a message from buildMessage to finishMessage.
@@ -33,9 +37,13 @@ func (c *core) forwardRequest(l *link, r *request) {
 	l.nextNumber++
 	l.outstanding[r.number] = r
 	isLastHop := !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
+	correction, _ := l.computeDeadlineCorrection(r) // canUseRoute has checked it.
 	c.appendEntry(l, &entry{
-		number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline(), isLastHop: isLastHop,
+		number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline() - correction, isLastHop: isLastHop,
 	})
+	if last := &l.outbox[len(l.outbox)-1]; r.isPassedOnWrite() {
+		last.minClockOffset = max(last.minClockOffset, l.clockOffset)
+	}
 }
 
 // forwardReply drops a reply whose requester has restarted or given the request up.
@@ -47,7 +55,7 @@ func (c *core) forwardReply(to requester, reply Reply) {
 
 func (c *core) appendEntry(l *link, appended *entry) {
 	if len(l.outbox) == 0 || len(l.outbox[len(l.outbox)-1].encoded) >= batchSize {
-		l.outbox = append(l.outbox, batch{encoded: l.spareBuffer})
+		l.outbox = append(l.outbox, batch{encoded: l.spareBuffer, minClockOffset: math.MinInt64})
 		l.spareBuffer = nil
 	}
 	last := &l.outbox[len(l.outbox)-1]
@@ -107,7 +115,9 @@ func (c *core) buildMessage(l *link, message *outgoingMessage) {
 	}
 	encoder := codec.NewEncoder(message.payload)
 	built := c.buildHeader(l)
-	built.entryCount = message.batch.entryCount
+	if built.entryCount = message.batch.entryCount; built.entryCount > 0 {
+		built.clockOffset = max(built.clockOffset, message.batch.minClockOffset)
+	}
 	serializeHeader(encoder, &built)
 	message.payload = append(encoder.GetBytes(), message.batch.encoded...)
 }

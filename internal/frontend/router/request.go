@@ -36,6 +36,8 @@ type requester struct {
 	link         *link
 	peerToken    token
 	number       requestNumber
+	// echoedSendTime is that of the message in which the operation arrived over link.
+	echoedSendTime time.Duration
 	// isAddressed is set if the requester has chosen the partition.
 	isAddressed bool
 	// mayPassOn is set if the peer of link lets this node pass the operation to another node of its site.
