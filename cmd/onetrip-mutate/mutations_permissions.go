@@ -75,7 +75,7 @@ var permissionMutations = []mutation{
 		"case len(committed) > 0 && !p.permissions.isRestricted():\n\t\tx.reply.WriteError(errTokenScope)\n\tcase len(committed) > 0:", "case false:",
 		"command.TestRestrictedUserCannotUseTokenOfOtherKeysFirst"},
 	{"token scope: a later record shortens a retention", "command/token_scope.go",
-		"previous.Deadline, order", "order",
+		"max(token.Deadline, previous.Deadline)", "token.Deadline",
 		"command.TestRestrictedUserCannotUseTokenOfOtherKeysFirst"},
 	{"permissions: the role monitor reads keys", "frontend/server/login.go",
 		"role == config.RoleMonitor && ", "false && ",

@@ -120,7 +120,7 @@ func (x *executor) isBehindHorizon(row rowformat.Row) bool {
 }
 
 // convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,
-// or an unexpired one that needs a row of kind RowToken by isBoundAhead. A slot move keeps only its source's marks, since
+// or an unexpired one that needs a row of kind RowToken by isBoundAhead or computeBoundLead. A slot move keeps only its source's marks, since
 // the lower end may be ahead of the token clock (rule S11).
 func (x *executor) convertCoveredToken(row rowformat.Row, mode RowMode) rowformat.Row {
 	if row.StorageKey[0] != rowformat.RowCompactToken || len(row.Value) == 0 {
@@ -131,7 +131,7 @@ func (x *executor) convertCoveredToken(row rowformat.Row, mode RowMode) rowforma
 	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); mayMark && token.Deadline < x.now.earliest {
 		return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.MarkTokenExpired(row.Value)}
 	}
-	if token.IsExpired || !x.isBoundAhead(token.Deadline) {
+	if token.IsExpired || !x.isBoundAhead(token.Deadline) && x.computeBoundLead(x.now.earliest) == 0 {
 		return row
 	}
 	token.Reply = rowformat.UnpackReply(token.Reply)

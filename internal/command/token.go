@@ -134,6 +134,15 @@ func (x *executor) isBoundAhead(deadline order.Milliseconds) bool {
 	return x.hasClockChecks && int64(deadline) < x.getTokenBound().Deadline
 }
 
+// computeBoundLead returns how far the bound is ahead of now, or zero if a token clock would follow that jump anyway.
+// A token clock that continues from the bound shortens the retention of a compact row by as much (rule S11).
+func (x *executor) computeBoundLead(now order.Milliseconds) order.Milliseconds {
+	if x.GetClusterVersion() < 2 || !x.isBoundAhead(now+order.ConvertDuration(rowformat.MaxTokenTimeJump)) {
+		return 0
+	}
+	return order.Milliseconds(x.getTokenBound().Deadline) - now
+}
+
 // executeWithToken runs ONCE, RESOLVE, or a transaction with TOKEN. The token takes precedence over
 // watches and checks, which the first execution has usually made false.
 func (x *executor) executeWithToken() {

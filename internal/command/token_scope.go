@@ -78,7 +78,8 @@ func (p *program) selectRecord(token *rowformat.TokenRecord) (_ rowformat.TokenR
 func (x *executor) addScope(token, previous *rowformat.TokenRecord) {
 	if previous.IsScoped() {
 		// The row lasts as long as each record. It is a compact one, which the bound must not cover yet.
-		token.Deadline = max(token.Deadline, previous.Deadline, order.Milliseconds(x.getTokenBound().Deadline))
+		lastDeadline := max(token.Deadline, previous.Deadline)
+		token.Deadline = max(lastDeadline+x.computeBoundLead(token.CreatedAt), order.Milliseconds(x.getTokenBound().Deadline))
 		token.EarlierRecords = previous.EncodeRecords()
 	} else if previous.IsPartialAbort() || x.GetClusterVersion() < 2 || x.program.isSingle(registry.OpcodeResolve) {
 		return

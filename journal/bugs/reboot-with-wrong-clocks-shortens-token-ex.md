@@ -46,13 +46,14 @@ That fix left four cases in which such a reboot dropped a long token early. Thei
 For the last case I first counted the retention from the bound. That kept tokens up to twice as long, and failed `TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired`.
 The index for any lead of the bound failed `TestNoRowOutlivesItsKey`, whose clock falls by milliseconds. A lead within the 1 s that a token clock follows anyway is now ignored.
 
-## Limits
+## Two faults of most clocks
 
-One case needs two faults of most clocks. They are ahead and are repaired, a token moves into a partition whose bound is still in the future but before its deadline, and they are ahead again.
-The token is then short by the bound's lead. `TestLongTokenMovedBehindBoundSurvivesRebootWithClocksAhead` is expected to fail. By reading, the same holds for a write that joins the row of a restricted user's record under such a bound.
+Most clocks were ahead and were repaired, so a partition's bound was in the future. A token moved into it, or a write joined the row of a restricted user's record there. The clocks were then ahead again at a reboot.
+The token clock continued from the bound, and the token was short by the bound's lead.
 
-A row in the expiry index for each moved token would fix the move. I did not build that, since it changes the execution of every slot move and restore by the proposal's upper end.
+From cluster version 2 on, a moved or restored token gets a row in the expiry index while the bound is over 1 s beyond the proposal's lower end. A shared row must stay compact, so its deadline is later by that lead.
+With right clocks no bound is that far ahead, unless the interval is open. Each token that moves then costs a proposal of the sweep.
 
 ## Tests
 
-`statemachine/token_retention_test.go`, and in `nodesim` `TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention`.
+`statemachine/token_retention_test.go` and `token_retention_limits_test.go`, and in `nodesim` `TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention`.

@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -32,7 +31,20 @@ func requireSinglePayment(t *testing.T, skew time.Duration, runFaults func(t *te
 
 // storeShortToken writes a key whose slot is not that of the wallet.
 func (d *driver) storeShortToken() {
-	operation, err := command.Compile(commandtest.SplitArguments("ONCE short INCR visits"), command.Options{TokenRetention: clockTestRetention})
+	d.storeWithOptions("ONCE short INCR visits", command.Options{TokenRetention: clockTestRetention})
+}
+
+func (d *driver) storeRestrictedPayment() {
+	d.storeWithOptions("ONCE long DECRBY wallet 30", command.Options{TokenRetention: longTokenRetention, Permissions: command.NewKeyPermissions("payer", []string{"wallet"})})
+}
+
+// storeJoiningWrite adds a record to the row of storeRestrictedPayment.
+func (d *driver) storeJoiningWrite() {
+	d.storeWithOptions("ONCE long INCR {wallet}visits", command.Options{TokenRetention: clockTestRetention})
+}
+
+func (d *driver) storeWithOptions(line string, options command.Options) {
+	operation, err := command.Compile(commandtest.SplitArguments(line), options)
 	testutil.RequireNoError(d.t, err)
 	d.storeOperation(operation)
 }
@@ -160,34 +172,46 @@ func TestLongTokenSurvivesSlotMoveAfterRebootWithClocksAhead(t *testing.T) {
 func TestLongTokenInSharedRowSurvivesSlotMoveAfterRebootWithClocksAhead(t *testing.T) {
 	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
 		source, target := openDriver(t), openDriver(t)
-		storeWrite := func(line string, options command.Options) {
-			operation, err := command.Compile(commandtest.SplitArguments(line), options)
-			testutil.RequireNoError(t, err)
-			source.storeOperation(operation)
-		}
-		storeWrite("ONCE long DECRBY wallet 30", command.Options{TokenRetention: longTokenRetention, Permissions: command.NewKeyPermissions("payer", []string{"wallet"})})
+		source.storeRestrictedPayment()
 		startTime := source.position.Timestamp.Add(skew)
 		source.sweepBetween(startTime, 0, 3*clockTestRetention)
 		target.sweepBetween(startTime, 0, 3*clockTestRetention)
-		storeWrite("ONCE long INCR {wallet}visits", command.Options{TokenRetention: clockTestRetention})
+		source.storeJoiningWrite()
 		target.copySlot(source, "wallet")
 		target.sweepBetween(startTime, 4*clockTestRetention, 6*clockTestRetention)
 		return target
 	})
 }
 
-// The clocks are ahead, are right during the payment and its move, and are then ahead again.
+// moveBehindBound moves a payment with right clocks after raiseBoundAhead, and then sweeps with clocks that are ahead by skew.
+func moveBehindBound(t *testing.T, skew, lastUptime time.Duration) *driver {
+	source, target := openDriver(t), openDriver(t)
+	target.raiseBoundAhead(longTokenRetention - 2*clockTestRetention)
+	source.position = target.position
+	source.requirePayment("long", longTokenRetention, ":-30")
+	target.copySlot(source, "wallet")
+	target.sweepBetween(target.position.Timestamp.Add(skew), 0, lastUptime)
+	return target
+}
+
 func TestLongTokenMovedBehindBoundSurvivesRebootWithClocksAhead(t *testing.T) {
-	runFaults := func(skew time.Duration) *driver {
-		source, target := openDriver(t), openDriver(t)
-		target.raiseBoundAhead(longTokenRetention - 2*clockTestRetention)
-		source.position = target.position
-		source.requirePayment("long", longTokenRetention, ":-30")
-		target.copySlot(source, "wallet")
-		target.sweepBetween(target.position.Timestamp.Add(skew), 0, 8*clockTestRetention)
-		return target
-	}
-	testutil.RequireNoError(t, checkRepeatedPayment(runFaults(0)))
-	d := runFaults(2 * longTokenRetention)
-	knownissue.ExpectFailure(t, func() error { return checkRepeatedPayment(d) })
+	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+		return moveBehindBound(t, skew, 8*clockTestRetention)
+	})
+}
+
+func TestLongTokenMovedBehindBoundIsDroppedAfterItsRetention(t *testing.T) {
+	moveBehindBound(t, 2*longTokenRetention, longTokenRetention+2*clockTestRetention).requirePayment("long", longTokenRetention, ":-60")
+}
+
+// Another user's write joins the row of the payment while the bound is ahead, and makes that row a compact one.
+func TestLongTokenInSharedRowBehindBoundSurvivesRebootWithClocksAhead(t *testing.T) {
+	requireSinglePayment(t, 2*longTokenRetention, func(t *testing.T, skew time.Duration) *driver {
+		d := openDriver(t)
+		d.raiseBoundAhead(longTokenRetention - 2*clockTestRetention)
+		d.storeRestrictedPayment()
+		d.storeJoiningWrite()
+		d.sweepBetween(d.position.Timestamp.Add(skew), 0, 8*clockTestRetention)
+		return d
+	})
 }
