@@ -1,16 +1,24 @@
 # A suspended piece made its partition refuse all writes, after a reboot with late clocks
 
-**Found by** a model that [reviewed the order after `-UNKNOWN`](../reviews/order-after-unknown.md#leads), by reasoning. The simulator reproduces it. It is open.
+**Found by** a model that [reviewed the order after `-UNKNOWN`](../reviews/order-after-unknown.md#leads), by reasoning. The simulator reproduced it.
 
 **Symptom.** Partition 1 lost its majority with transactions in flight, so partition 0 suspended their pieces. All running nodes then rebooted with wall clocks an hour behind.
 A minute later, all 24 writes of unrelated keys of partition 0 failed, the first with `-NOQUORUM`. A read was answered. Writes worked again after partition 1 had returned. With right clocks none was refused.
 
-**Cause,** by reading. The reboot starts a new epoch, and the protocol clocks start from the wall clocks. Rule 22 starts a client's write only if its deadline follows the timestamp of each suspended piece of an earlier epoch.
-`minDeadline` is one value for all keys, and is now an hour ahead. So the refusals last until the partner returns, or until the clocks reach that timestamp.
+**Cause.** The reboot starts a new epoch, and the protocol clocks start from the wall clocks. Rule 22 starts a client's write only if its deadline follows the timestamp of each suspended piece of an earlier epoch.
+`minDeadline` is one value for all keys, and was an hour ahead. So the refusals lasted until the partner returned, or until the clocks reached that timestamp.
+Each offer must exceed that timestamp too (rule X1), so transactions with healthy partitions were refused as well.
 
-| Option, none of them built | Why not |
-| --- | --- |
-| Apply that bound only to writes that share a key or slot with a suspended proposal | A write can also follow the piece through a pending proposal of several keys. That needs a new safety argument, and it was too late to review one |
-| Step the protocol clock to the suspended timestamp | One piece from a clock that was far ahead would move the clocks of the partition, and then of its partners |
+**Fix.**
 
-**Tests.** `nodesim.TestSuspendedPieceBlocksNoOtherKeyAfterARebootWithLateClocks` is an expected failure. `TestSuspendedPieceBlocksNoOtherKeyAfterAReboot` passes with right clocks.
+- Rule 22 waits for a suspended proposal for at most two request timeouts after its suspension, by the monotonic clock. Its request's deadline has then passed, so by rule 7 every later command follows it in each partition.
+- A protocol clock steps to a suspended timestamp that is over a request timeout ahead, as it does to a partner's clock. Rule X1 needs that, since it prevents a deadlock and no time limits it.
+  A clock that was far ahead has moved its peers by its probes anyway, so this only repeats that step after a reboot.
+
+Applying the bound only to the keys of the suspended proposals was rejected. A write can also follow the piece through a pending proposal of several keys.
+
+**Cost.** Such a reboot does not reset protocol clocks that were ahead. Nothing expires by them.
+With `max_clock_error` no clock steps to the piece. It steps to the stored time bound, which is at most a minute older, and transactions across partitions wait for the rest.
+They are also refused there, with or without a piece, if the reboot leaves the partitions with different times.
+
+**Tests.** Those of `nodesim/suspended_clock_test.go`. The ones with local reads and with a third partition each fail without one half of the fix.

@@ -39,12 +39,19 @@ func (r *Replica) updateMinDeadline() {
 		}
 	}
 	if t := &r.transactions.suspension; len(t.queue) > 0 && t.queue[0].id.epoch < issuing.number {
-		minDeadline = max(minDeadline, t.highestTimestamp.Add(deadlineMargin))
+		minDeadline = max(minDeadline, r.computeLastSuspendedTime().Add(deadlineMargin))
 	}
 	if minDeadline < r.epochs.minDeadline && len(r.requests.unassigned) > 0 {
 		r.cadence.scheduleMessages(r.site)
 	}
 	r.epochs.minDeadline = minDeadline
+}
+
+// computeLastSuspendedTime returns a time after which no command is sent that precedes a suspended proposal in any partition. By rule 7
+// that holds from its request's deadline on, so a reboot with late clocks does not postpone it. A second timeout covers the slew of those clocks.
+func (r *Replica) computeLastSuspendedTime() order.Timestamp {
+	t := &r.transactions.suspension
+	return min(t.highestTimestamp, r.now.Timestamp.Add(t.lastAddedAt+2*r.limits.GetMaxRequestTimeout()-r.now.Monotonic))
 }
 
 // computeBarrierSwitchTime returns the time from which every barrier waits for the timed-out writes of e. One of its replies

@@ -15,9 +15,13 @@ type clockSample struct {
 	receivedAt time.Duration
 }
 
-// TakePartnerTime returns a lower bound of a partner's protocol clock, or zero. A transaction waits until each participant's
+// TakePartnerTime returns a lower bound of a partner's protocol clock or a suspended timestamp, or zero. A transaction waits until each participant's
 // clock has reached its timestamp, so the driver should step a clock that is far behind.
 func (r *Replica) TakePartnerTime() order.Timestamp {
+	// Only a reboot with earlier clocks leaves a suspended proposal this far ahead, and each offer must exceed it (rule X1).
+	if suspended := r.transactions.suspension.highestTimestamp; r.IsServing() && r.now.Timestamp != 0 && suspended.Sub(r.now.Timestamp) > r.limits.GetMaxRequestTimeout() {
+		return suspended
+	}
 	sample := r.transactions.partnerClock
 	if sample.time == 0 || r.now.Monotonic-max(sample.receivedAt, r.links.quorumLostAt) < partnerTimeDelay || !r.IsServing() {
 		return 0

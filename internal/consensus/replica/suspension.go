@@ -43,6 +43,8 @@ type suspensionTable struct {
 	keyCounts, slotCounts map[order.KeyHash]int
 	slotWideCount         int
 	highestTimestamp      order.Timestamp
+	// lastAddedAt is when the last proposal was suspended or restored.
+	lastAddedAt time.Duration
 	// epochs stand in for those of the log, which may be discarded.
 	epochs map[order.Epoch]*epoch
 	// compactedCount is the length of ownerTable.arrivals after its last compaction.
@@ -233,6 +235,7 @@ func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 		t.waitStart = max(r.progress.advancedAt, r.now.Monotonic-suspensionDelay)
 	}
 	t.queue, t.highestTimestamp = append(t.queue, p), max(t.highestTimestamp, p.timestamp)
+	t.lastAddedAt = r.now.Monotonic
 	t.addCounts(p, 1)
 	r.epochs.freeProposals.isReleaseDisabled = true
 	r.scheduler.keys.enqueue(&p.proposal, r.now.Monotonic)
