@@ -26,4 +26,10 @@ var clockFaultMutations = []mutation{
 	{"liveness: an offer awaits a suspended timestamp of earlier clocks", "consensus/replica/partner_clock.go",
 		"return suspended", "return 0",
 		"testing/nodesim.TestSuspendedPieceBlocksNoOtherTransactionAfterARebootWithLateClocks"},
+	{"rule X22: a write is dated before its origin issued it", "backup/dataserver/changes.go",
+		"max(lags.Median, lags.BySite[role.Origin]-role.Offset)", "lags.Median + 0*role.Offset",
+		"testing/nodesim.TestRestoreToATimeLacksLaterWriteOfLaggingOrigin"},
+	{"rule X22: a write is dated by the follower's protocol clock", "network/clock/unix_time.go",
+		"lags.Median = computeMedian(measured)", "_ = measured",
+		"testing/nodesim.TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric"},
 }

@@ -12,9 +12,11 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
@@ -32,12 +34,27 @@ const (
 	targetBatchBytes = 1 << 20
 )
 
-func (s *Server) getHistoryOptions() changehistory.Options {
+func (s *Server) getHistoryOptions(local *partition.Partition) changehistory.Options {
 	maxBytes := min(maxHistoryBytes, limits.GetHeapLimit()/16/max(len(s.Views.GetPartitions()), 1))
 	return changehistory.Options{MaxBytes: maxBytes, ReadClock: func() changehistory.ClockReading {
-		protocolTime, unixTime := s.Monitor.ReadProtocolAndUnixTime()
-		return changehistory.ClockReading{Protocol: protocolTime, Unix: unixTime}
+		return s.readHistoryClock(local.GetStatus().Configuration)
 	}}
+}
+
+// readHistoryClock dates a proposal by the median protocol clock, but not before its origin's wall clock had issued it. configuration may be nil.
+func (s *Server) readHistoryClock(configuration *replica.Configuration) changehistory.ClockReading {
+	protocolTime, unixTime, lags := s.Monitor.ReadProtocolAndUnixTime()
+	reading := changehistory.ClockReading{Protocol: protocolTime, Unix: unixTime, MinLag: lags.Median, MaxLag: lags.Median}
+	if configuration == nil {
+		return reading
+	}
+	var clientLags [knowledge.MaxSites]time.Duration
+	for site, role := range configuration.Scheme.Roles {
+		clientLags[site] = max(lags.Median, lags.BySite[role.Origin]-role.Offset)
+		reading.MaxLag = max(reading.MaxLag, clientLags[site])
+	}
+	reading.GetLag = func(timestamp order.Timestamp) time.Duration { return clientLags[replica.GetClientSite(timestamp)] }
+	return reading
 }
 
 // OpenChanges implements admin.DataServer. The result can be read until ctx ends, or its replica stops advancing.

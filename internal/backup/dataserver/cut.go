@@ -251,7 +251,7 @@ func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{
 	}
 	for _, local := range s.Views.GetPartitions() {
 		if lease.IsForChanges {
-			local.GetChangeHistory().SetLease(uint64(lease.ID), duration, s.getHistoryOptions())
+			local.GetChangeHistory().SetLease(uint64(lease.ID), duration, s.getHistoryOptions(local))
 		} else {
 			local.SetPinLease(partition.PinID(lease.ID), duration)
 			local.ReleaseReplies(partition.PinID(lease.ID))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
@@ -38,3 +39,8 @@ func (r *Replica) GetExecutedTimestamp() order.Timestamp { return r.progress.exe
 
 // ResetExecutedTimestamp sets the result of GetExecutedTimestamp to zero.
 func (r *Replica) ResetExecutedTimestamp() { r.progress.executedTimestamp = 0 }
+
+// GetClientSite returns the site whose stream has the proposal with timestamp. The result is below knowledge.MaxSites for any timestamp.
+func GetClientSite(timestamp order.Timestamp) knowledge.Site {
+	return min(streamID(timestamp&streamIDMask).getSite(), knowledge.MaxSites-1)
+}

@@ -81,11 +81,26 @@ func serializeChange(c *codec.Coder, change *Change, base order.Timestamp) {
 }
 
 // ClockReading is the protocol clock and the Unix time at one instant. Unix is zero while the node cannot tell the time.
-type ClockReading struct{ Protocol, Unix order.Timestamp }
+type ClockReading struct {
+	Protocol, Unix order.Timestamp
+	// GetLag, unless nil, returns what to add to a proposal's timestamp to get a time of this protocol clock that is not
+	// before its request. MinLag and MaxLag bound its results.
+	GetLag         func(order.Timestamp) time.Duration
+	MinLag, MaxLag time.Duration
+}
 
-// convertTimestamp returns the Unix time at which the protocol clock read timestamp, and at most that of the reading.
-func (r ClockReading) convertTimestamp(timestamp order.Timestamp) order.Timestamp {
-	return r.Unix - (r.Protocol - min(max(timestamp, 0), r.Protocol))
+// dateProposal returns the Unix time of the proposal with timestamp.
+func (r *ClockReading) dateProposal(timestamp order.Timestamp) order.Timestamp {
+	if r.GetLag == nil {
+		return r.convertTimestamp(timestamp, 0)
+	}
+	return r.convertTimestamp(timestamp, r.GetLag(timestamp))
+}
+
+// convertTimestamp returns the Unix time at which the protocol clock read timestamp plus lag, and at most that of the reading.
+func (r *ClockReading) convertTimestamp(timestamp order.Timestamp, lag time.Duration) order.Timestamp {
+	laggedClock := r.Protocol.Add(-lag)
+	return r.Unix - (laggedClock - min(max(timestamp, 0), laggedClock))
 }
 
 // Options are those of the latest lease.
@@ -106,7 +121,7 @@ type block struct {
 }
 
 func (b *block) countBytes() int {
-	const overheadBytes = 96
+	const overheadBytes = 192
 	return overheadBytes + len(b.encoded)
 }
 
@@ -232,9 +247,9 @@ func (h *History) ReadChanges(after order.Position, targetBytes int) (Range, []C
 		return Range{After: after, Through: after}, nil, err
 	}
 	last := blocks[len(blocks)-1]
-	read := Range{After: after, Through: last.complete, AfterTime: blocks[0].clock.convertTimestamp(after.Timestamp)}
+	read := Range{After: after, Through: last.complete, AfterTime: blocks[0].clock.convertTimestamp(after.Timestamp, blocks[0].clock.MaxLag)}
 	if read.Through.GetNext().Epoch == read.Through.Epoch {
-		read.ThroughTime = last.clock.convertTimestamp(read.Through.Timestamp)
+		read.ThroughTime = last.clock.convertTimestamp(read.Through.Timestamp, last.clock.MinLag)
 	}
 	changeCount, byteCount := 0, 0
 	for _, b := range blocks {
@@ -248,7 +263,7 @@ func (h *History) ReadChanges(after order.Position, targetBytes int) (Range, []C
 		for range b.changeCount {
 			change = Change{}
 			if serializeChange(decoder, &change, b.clock.Protocol); after.IsBefore(change.Position) && !read.Through.IsBefore(change.Position) {
-				change.Time = b.clock.convertTimestamp(change.Position.Timestamp)
+				change.Time = b.clock.dateProposal(change.Position.Timestamp)
 				changes = append(changes, change)
 			}
 		}

@@ -41,30 +41,80 @@ func (p procedure) restoreCountersUntil(source *Machine, sendWrites func() (unti
 	return counts
 }
 
-// checkRestoreLacksLaterWrite adds extraDelay to the messages from the followed site. All wall clocks are right.
-func (p procedure) checkRestoreLacksLaterWrite(extraDelay time.Duration) error {
-	const followedSite = 2
-	p.ChangeLinks(func(from, _ int) bool { return from == followedSite }, func(link *simnet.Condition) { link.Delay += extraDelay })
+// checkRestoreBetweenWrites follows site 2, and restores to a time that is replyAge after the reply to a write of earlierSite,
+// and datingMargin before a write of site 0.
+func (p procedure) checkRestoreBetweenWrites(earlierSite int, replyAge time.Duration) error {
 	time.Sleep(30 * time.Second)
-	counts := p.restoreCountersUntil(p.Sites[followedSite][0], func() time.Time {
+	counts := p.restoreCountersUntil(p.Sites[2][0], func() time.Time {
+		p.requireFirstReply(p.Sites[earlierSite][0], "1", "INCR", counterKeys[1])
+		time.Sleep(replyAge + datingMargin)
 		until := time.Now().Add(-datingMargin)
 		p.requireFirstReply(p.Sites[0][0], "1", "INCR", counterKeys[0])
 		return until
 	})
 	if counts[0] != "0" {
-		return fmt.Errorf("the restore has a write that was sent %v after its time", datingMargin)
+		p.t.Errorf("the restore has a write that was sent %v after its time", datingMargin)
+	}
+	if counts[1] != "1" {
+		return fmt.Errorf("the restore lacks a write that was answered %v before its time", replyAge)
 	}
 	return nil
 }
 
-func TestRestoreToATimeLacksLaterWrite(t *testing.T) {
-	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) { testutil.RequireNoError(t, p.checkRestoreLacksLaterWrite(0)) })
+// delayLinks moves the protocol clock of the links' common site away from the others, by half of the delay.
+func (p procedure) delayLinks(isSelected func(from, to int) bool) {
+	p.ChangeLinks(isSelected, func(link *simnet.Condition) { link.Delay += 400 * time.Millisecond })
 }
 
-// The protocol clock of the followed site moves ahead of the others by half of the extra delay.
+func TestRestoreToATimeLacksLaterWrite(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour, time.Hour} {
+		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
+			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.Sites[0][0].SetClockSkew(skew)
+				testutil.RequireNoError(t, p.checkRestoreBetweenWrites(0, datingMargin))
+			})
+		})
+	}
+}
+
+// All wall clocks are right.
 func TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric(t *testing.T) {
-	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkRestoreLacksLaterWrite(400 * time.Millisecond) })
+	for name, isSlowLink := range map[string]func(from, to int) bool{
+		"follower is ahead":  func(from, _ int) bool { return from == 2 },
+		"follower is behind": func(_, to int) bool { return to == 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.delayLinks(isSlowLink)
+				testutil.RequireNoError(t, p.checkRestoreBetweenWrites(1, datingMargin))
+			})
+		})
+	}
+}
+
+// runWithLaggingOrigin runs body under a scheme without offsets, while the protocol clock of site 0 is 200 ms behind.
+func runWithLaggingOrigin(t *testing.T, body func(*testing.T, procedure)) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.scenario.Scheme = "leaderless"
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		for _, key := range storedKeys {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
+		}
+		p.delayLinks(func(_, to int) bool { return to == 0 })
+		body(t, p)
+	})
+}
+
+func TestRestoreToATimeLacksLaterWriteOfLaggingOrigin(t *testing.T) {
+	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
+		testutil.RequireNoError(t, p.checkRestoreBetweenWrites(1, 200*time.Millisecond))
+	})
+}
+
+// The later write has the lower position, so no prefix has only the earlier one.
+func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
+	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
+		knownissue.ExpectFailure(t, func() error { return p.checkRestoreBetweenWrites(1, datingMargin) })
 	})
 }
 
