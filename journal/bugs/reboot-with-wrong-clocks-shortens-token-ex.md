@@ -54,6 +54,14 @@ The token clock continued from the bound, and the token was short by the bound's
 From cluster version 2 on, a moved or restored token gets a row in the expiry index while the bound is over 1 s beyond the proposal's lower end. A shared row must stay compact, so its deadline is later by that lead.
 With right clocks no bound is that far ahead, unless the interval is open. Each token that moves then costs a proposal of the sweep.
 
+## Limits
+
+A token with the ordinary `token_retention` can still be short by the bound's lead, if it moves into that partition after the second fault. The lead must then be below its remaining time, so its write, that reboot and the move are all within one retention.
+The destination's clocks are ahead, so it cannot see the lead, and the source shifts only long tokens. `TestTokenMovedAfterSecondRebootWithClocksAheadLastsItsRetention` is expected to fail.
+
+The source could shift every token while its token clock is behind its lower end. I did not build that, since it holds for one retention after most starts.
+The digests of all buckets with a token would then differ, so a resumed move would copy them again while its slots are paused.
+
 ## Tests
 
 `statemachine/token_retention_test.go` and `token_retention_limits_test.go`, and in `nodesim` `TestRestoreWithClocksAheadRepeatsNoToken` and `TestRebootWithClocksAheadKeepsTokenOfLongerRetention`.

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -214,4 +215,26 @@ func TestLongTokenInSharedRowBehindBoundSurvivesRebootWithClocksAhead(t *testing
 		d.sweepBetween(d.position.Timestamp.Add(skew), 0, 8*clockTestRetention)
 		return d
 	})
+}
+
+// The bound of the target is half a retention ahead of the payment. The move follows a reboot with clocks that are ahead by skew.
+func TestTokenMovedAfterSecondRebootWithClocksAheadLastsItsRetention(t *testing.T) {
+	checkRepeat := func(skew time.Duration) error {
+		source, target := openDriver(t), openDriver(t)
+		firstTime := target.position.Timestamp
+		target.sweepAt(firstTime, 0)
+		target.storeShortToken()
+		target.sweepAt(firstTime, clockTestRetention+time.Minute)
+		target.position, target.sweep.tokenClock = order.Position{Epoch: 2, Timestamp: firstTime.Add(clockTestRetention / 2)}, tokenClock{}
+		source.position = target.position
+		startTime := source.position.Timestamp.Add(skew)
+		source.requirePayment("long", clockTestRetention, ":-30")
+		source.sweepAt(startTime, 0)
+		target.sweepAt(startTime, 0)
+		target.copySlot(source, "wallet")
+		target.sweepAt(startTime, 3*clockTestRetention/4)
+		return checkRepeatedPayment(target)
+	}
+	testutil.RequireNoError(t, checkRepeat(0))
+	knownissue.ExpectFailure(t, func() error { return checkRepeat(2 * longTokenRetention) })
 }

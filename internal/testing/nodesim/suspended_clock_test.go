@@ -64,7 +64,7 @@ func TestSuspendedPieceBlocksNoOtherKeyAfterARebootWithLateClocksAndLocalReads(t
 
 // Partition 0 waits for partition 1, and runs a transaction with partition 2.
 func TestSuspendedPieceBlocksNoOtherTransactionAfterARebootWithLateClocks(t *testing.T) {
-	runBootstrappedProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, len(partitionTags), func(_ *testing.T, p procedure) {
 		time.Sleep(settlingDuration)
 		p.blockKey(partitionTags[0], "MSET", partitionTags[0], 1, partitionTags[1], 1)
 		p.rebootWithClockSkew(-time.Hour)
