@@ -121,3 +121,15 @@ func TestMatchingOfAScriptsKeysIsCharged(t *testing.T) {
 		t.Errorf("100 distinct keys under cluster version 1: reply %q, expected 1", reply)
 	}
 }
+
+func TestCounterInAnotherSlotUndoesAScript(t *testing.T) {
+	const line = "EVAL redis.call('SET',KEYS[1],1)redis.call('ONEXPIRE',KEYS[1],KEYS[2],1) 2 seat stock"
+	for version, expected := range map[uint8]string{0: ":0", fourthReleaseVersion: ":1"} {
+		d := newDatabase(t)
+		d.version = version
+		if reply := d.runLine(line); !strings.HasPrefix(reply, "-CROSSSLOT") {
+			t.Errorf("payload version %d: reply %q, expected -CROSSSLOT", version, reply)
+		}
+		d.runScript("EXISTS seat => " + expected)
+	}
+}

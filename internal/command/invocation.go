@@ -112,10 +112,10 @@ func (x *executor) Call(arguments [][]byte) (reply []byte) {
 	return reply
 }
 
-// runCall is Call, and also returns the error of the reply if that is one for a limit.
+// runCall is Call, and also returns the error of the reply if that is one for a limit, or CROSSSLOT. Either undoes a script.
 func (x *executor) runCall(arguments [][]byte) (reply []byte, limitError error) {
 	called, err := x.prepareCall(arguments)
-	if registry.IsLimit(err) {
+	if registry.IsLimit(err) || errors.Is(err, registry.ErrCrossSlot) {
 		return registry.EncodeError(err), err
 	} else if err != nil {
 		return registry.EncodeError(err), nil
