@@ -67,9 +67,8 @@ func TestGlidePipelineKeepsOrder(t *testing.T) {
 	seed := startShardedCluster(t)
 	for _, address := range []string{seed.ClientAddress, seed.ShardAddress} {
 		for _, method := range []string{"ONCE", "FCALL"} {
-			expectsRefusals := address == seed.ShardAddress && method == "ONCE"
-			if refusalCount := runNodeScript(t, "glide_order.js", "glide", address, method); (refusalCount != "0\n") != expectsRefusals {
-				t.Errorf("%s at %s had %q refusals, and expectsRefusals is %v", method, address, refusalCount, expectsRefusals)
+			if refusalCount := runNodeScript(t, "glide_order.js", "glide", address, method); refusalCount != "0\n" {
+				t.Errorf("%s at %s had %q refusals, expected none", method, address, refusalCount)
 			}
 		}
 	}

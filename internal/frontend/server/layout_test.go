@@ -149,10 +149,10 @@ func TestEveryNodeShowsOneTopologyAndAFailureMovesOnlyItsClients(t *testing.T) {
 
 func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
 	_, sharded := startShardServer(t)
-	for _, name := range []string{"ioredis", "go-redis(,go1.25)", "redis-py"} {
+	for _, name := range []string{"ioredis", "go-redis(,go1.25)", "redis-py", "node-redis", "GlideJS"} {
 		sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME "+name+" => OK", "CLUSTER SLOTS => [[0 16383 [127.0.0.1 700... []] [127.0.0.1 700... []]]]")
 	}
-	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME node-redis => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
+	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME other => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
 }
 
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {

@@ -36,10 +36,13 @@ func (c *connection) getMasterSeed() uint64 {
 	return c.masterSeed
 }
 
-// misroutesCommands reports whether the client's library misses the key of some commands. Given several masters, it
-// sends a command such as ONCE to another one than the other commands of its key. See journal/bugs/cluster-client-reorders-once.md.
+// misroutingLibraries pipeline their commands. Given several masters, each sends a transaction on several slots, and some also a
+// command such as ONCE, to another one than the other commands of its keys. See journal/bugs/cluster-client-reorders-once.md.
+var misroutingLibraries = []string{"go-redis", "ioredis", "redis-py", "node-redis", "Glide"}
+
+// misroutesCommands reports whether the client's library is one of misroutingLibraries.
 func (c *connection) misroutesCommands() bool {
-	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis") || c.hasLibraryName("redis-py")
+	return slices.ContainsFunc(misroutingLibraries, c.hasLibraryName)
 }
 
 // refreshView returns the view once Layout.Unserved is current.

@@ -1,0 +1,35 @@
+package clients
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+func TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress(t *testing.T) {
+	seed := startShardedCluster(t)
+	for _, library := range []string{"node-redis-cluster", "glide-cluster"} {
+		t.Run(library, func(t *testing.T) { requireNoOutput(t, runNodeScript(t, "cart_order.js", library, seed.ShardAddress)) })
+	}
+}
+
+func TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName(t *testing.T) {
+	seed := startShardedCluster(t)
+	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
+	knownissue.ExpectIntermittentFailure(t, func() (err error) {
+		for index := 0; index < 20 && err == nil; index++ {
+			cart, seat := fmt.Sprint("{a}", index), fmt.Sprint("{b}", index) // slots 15495 and 3300, which have different masters
+			pipeline := client.Pipeline()
+			pipeline.FCall(t.Context(), "onetrip_exec", []string{cart, seat}, 3, "SET", 1, "held", 3, "SET", 2, "held")
+			pipeline.Set(t.Context(), seat, "sold", 0)
+			_, err = pipeline.Exec(t.Context())
+			testutil.RequireNoError(t, err)
+			err = checkValue(t, plain, seat, "sold")
+		}
+		return err
+	})
+}
