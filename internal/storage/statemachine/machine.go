@@ -61,6 +61,7 @@ type tokenStore interface {
 	ListTokenSummaries() []rowformat.TokenSummary
 	CorrectTokenSummaries()
 	GetSizeBytes() uint64
+	StopOnMalformedRow(cause error)
 }
 
 // Machine is the state machine of a partition. One goroutine, the partition loop, calls its

@@ -13,8 +13,7 @@ import (
 // are corrupt here, so an error reply or an ignored option would make this one differ from them.
 func (m *Machine) stopOnExecutionError(position order.Position, err error) {
 	if errors.Is(err, command.ErrCorruptCollection) {
-		m.options.OnFailure(fmt.Errorf("%w: partition %d cannot execute the write committed at %v: %w", store.ErrDamaged, m.options.Partition, position, err))
-		select {}
+		m.store.StopOnMalformedRow(fmt.Errorf("partition %d cannot execute the write committed at %v: %w", m.options.Partition, position, err))
 	}
 	m.options.OnFailure(fmt.Errorf("%w: partition %d cannot decode the write committed at %v: %w; run the release that wrote it",
 		store.ErrVersion, m.options.Partition, position, err))

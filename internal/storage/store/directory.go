@@ -143,6 +143,9 @@ func (s *fileStore) loadState() error {
 	if err := s.checkDamageFile(); err != nil {
 		return err
 	}
+	if err := s.consumeMalformedFile(); err != nil {
+		return err
+	}
 	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formats.StoreState, s.state.serializeFields)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -19,7 +20,12 @@ const (
 	damageFileName = "DAMAGED"
 	// unreadableFileName is an empty file that records a failed read, which the next Open repeats.
 	unreadableFileName = "UNREADABLE"
+	// malformedFileName is an empty file that makes the next Open, and no later one, fail with errMalformedRow.
+	malformedFileName = "MALFORMED"
 )
+
+// errMalformedRow is a diskfile.ErrUnreadable, which is quarantined only while a majority serves: a bug can cause it at every replica.
+var errMalformedRow = fmt.Errorf("%w: a row with a valid checksum is missing or malformed", diskfile.ErrUnreadable)
 
 // failure holds a store's first error, which is set before signal is closed.
 type failure struct {
@@ -55,6 +61,11 @@ func (s *fileStore) stopOnError(err error) {
 	select {}
 }
 
+// StopOnMalformedRow fails the store for a defect that its user has found in the rows, and never returns.
+func (s *fileStore) StopOnMalformedRow(cause error) {
+	s.stopOnError(fmt.Errorf("%w: %w", errMalformedRow, cause))
+}
+
 func isDamage(err error) bool {
 	return errors.Is(err, sortedrun.ErrCorrupted) || errors.Is(err, tokentable.ErrCorrupted) ||
 		errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
@@ -70,6 +81,9 @@ func classifyDamage(err error) error {
 
 // recordDamage wraps an error that shows damage in ErrDamaged, and records it for the next Open.
 func (s *fileStore) recordDamage(err error) error {
+	if errors.Is(err, errMalformedRow) {
+		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(malformedFileName), nil))
+	}
 	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
 		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(unreadableFileName), nil))
 	}
@@ -88,6 +102,17 @@ func (s *fileStore) checkDamageFile() error {
 		return fmt.Errorf("%w: %s", ErrDamaged, cause)
 	}
 	return err
+}
+
+// consumeMalformedFile removes that file, so that a store which is not quarantined opens again, as for a corrected binary.
+func (s *fileStore) consumeMalformedFile() error {
+	path := s.getPath(malformedFileName)
+	if _, err := s.options.FileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(s.options.FileSystem.Remove(path), errMalformedRow)
 }
 
 // recheckUnreadableFiles reads every file of the current generation if a read failed in an earlier run. That tells
