@@ -13,6 +13,8 @@ DEMO_DURATION ?= 15s
 # The number of packages that are tested at the same time: one for every 4 cores, from 1 to 8.
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 32 ? 8 : cores / 4)))
 TEST_PACKAGES = $$(go list ./... | grep -v '/nodesim$$')
+# The tests of these packages saturate every core, so they do not run beside the clusters of other packages.
+CPU_BOUND_PATTERN := /internal/(command|testing/sim)(/|$$)
 
 .PHONY: build packages profile test test-all simulation mutations lint linter etcd-bench demo clean
 
@@ -41,7 +43,8 @@ test:
 # On 2 cores test/faults runs one cluster at a time and takes about 10 minutes, the default -timeout of go test.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test-all: $(if $(filter Linux,$(shell uname)),simulation)
-	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $(TEST_PACKAGES)
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -E '$(CPU_BOUND_PATTERN)')
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -Ev '$(CPU_BOUND_PATTERN)')
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Runs whole nodes in simulated time, on a runtime that replays a seed exactly unless TEST_FLAGS has -race. It needs Linux.
