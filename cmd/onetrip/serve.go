@@ -77,6 +77,9 @@ func serveNode(ctx context.Context, host node.Host, configPath, nodeName string,
 	if err != nil {
 		return err
 	}
+	if err := datadir.SaveEntryPointer(vfs.Default, cluster, self); err != nil {
+		logger.Warn("cannot record the data directory in the state directory; the node may not start with a file that lacks it", "error", err)
+	}
 	applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
 	boundGarbage(cluster.CacheBytes)
 	adviseHugeHeap()

@@ -11,10 +11,13 @@ A copy of the entry in the runtime directory would be gone after a reboot, when 
 
 **Fix.** A node stores its entry in its data directory. If the file lacks it, `serve` and `check --node`, which the systemd unit runs first, search the siblings of the listed data directories,
 and those paths with the node's name in place of the listed one. The entry has its own path, so a copied directory does not match. Two matches are an error. The file is validated again with the entry.
-Nothing points to a directory that is unrelated to every listed one, so such a node still needs the earlier file.
-A pointer would need a durable, writable path that no file names. The systemd unit makes the configuration's directory read-only and hides the home directory,
-and one path for a whole machine would confuse clusters that share their names. A flag for the directory asks as much of the operator as the earlier file does.
 
-**Cost.** One small synced file at the first start, and when the entry changes.
+A directory that is unrelated to every listed one needs a pointer, at a durable, writable path that no file names. The systemd unit has one for each node, `$STATE_DIRECTORY`.
+Each start copies the entry there, and the search includes that directory and the one that the copy names.
 
-**Tests.** `cli.TestRemovedNodeRestartsWithNewFile`, `node.TestNodeOfReplacedSiteFindsItsStoredEntry` and `TestStoredEntryMustBeUniqueAndValid`.
+**What remains.** Without that variable, such a node still needs the earlier file. The configuration's directory may be read-only, the home directory absent,
+and one path for a whole machine would confuse clusters that share their names. `TestRemovedNodeFindsUnrelatedDataDirectory` is expected to fail.
+
+**Cost.** One small synced file at the first start, and when the entry changes. The copy is written at each start.
+
+**Tests.** `cli.TestRemovedNodeRestartsWithNewFile`, `datadir.TestNodeOfReplacedSiteFindsItsStoredEntry`, `TestRemovedNodeFindsAnyDataDirectoryThroughItsStateDirectory` and `TestStoredEntryMustBeUniqueAndValid`.

@@ -79,9 +79,11 @@ func FindEntry(fileSystem vfs.FS, file *config.Cluster, name string) (*config.Cl
 	return cluster, config.NodeID(len(file.Nodes)), nil
 }
 
-// listCandidateDirectories returns each data directory of file with name in place of its node's, and those directories' siblings.
+// listCandidateDirectories returns each data directory of file with name in place of its node's, those directories' siblings,
+// and the result of listPointedDirectories.
 func listCandidateDirectories(fileSystem vfs.FS, file *config.Cluster, name string) (directories []string) {
 	var parents []string
+	directories = listPointedDirectories(fileSystem, name)
 	for _, listed := range file.Nodes {
 		parent := filepath.Dir(filepath.Clean(listed.DataDirectory))
 		parents = append(parents, parent, strings.ReplaceAll(parent, listed.Name, name))

@@ -75,7 +75,26 @@ func TestStoredEntryMustBeUniqueAndValid(t *testing.T) {
 	expectResult("2 of its data directories")
 }
 
+func TestRemovedNodeFindsAnyDataDirectoryThroughItsStateDirectory(t *testing.T) {
+	const stateDirectory = "/var/lib/onetrip/tokyo-0"
+	t.Setenv(StateDirectoryVariable, stateDirectory+":/other")
+	for _, history := range [][]string{{"/mnt/disk/onetrip"}, {stateDirectory}, {"/mnt/first/data", "/srv/second/data"}, {"/mnt/first/data", stateDirectory}} {
+		fileSystem := vfs.NewMem()
+		testutil.RequireNoError(t, fileSystem.MkdirAll(stateDirectory, 0o700))
+		for _, directory := range history {
+			earlier := buildSiteFile(directory, "tokyo", "milan", "oregon")
+			storeFirstEntry(t, fileSystem, earlier)
+			testutil.RequireNoError(t, SaveEntryPointer(fileSystem, earlier, 0))
+		}
+		cluster, self, err := FindEntry(fileSystem, buildSiteFile("/data/NODE", "osaka", "milan", "oregon"), "tokyo-0")
+		if testutil.RequireNoError(t, err); cluster.Nodes[self].DataDirectory != history[len(history)-1] {
+			t.Errorf("the data directory is %s, expected the last of %v", cluster.Nodes[self].DataDirectory, history)
+		}
+	}
+}
+
 func TestRemovedNodeFindsUnrelatedDataDirectory(t *testing.T) {
+	t.Setenv(StateDirectoryVariable, "")
 	fileSystem := vfs.NewMem()
 	storeFirstEntry(t, fileSystem, buildSiteFile("/mnt/disk/onetrip", "tokyo", "milan", "oregon"))
 	knownissue.ExpectFailure(t, func() error {
