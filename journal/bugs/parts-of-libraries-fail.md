@@ -11,7 +11,14 @@ asynq's `GetQueueInfo` failed because its script calls `MEMORY USAGE`. Cluster v
 | `onetrip_exec` on two slots in a pipeline of ioredis's cluster client | The library refuses it by its own table of keys | A change in the library, or another encoding of the call |
 | A busy rq or Celery worker whose site is cut off for 5 s | Both exit at an error reply. Celery pops a task and then records it, so a refusal in between loses it | A change in the library; see below |
 
-The first two are new features, and ioredis sends nothing for the third.
+The first two are new features, and Redis Cluster confines both scripts too:
+
+- The `KEYS` of limits is followed by `DEL` in one script, so it must be ordered with every write of every partition. A proposal declares only the slots of its keys (rule 20), and here the one key is a pattern.
+  With a `redis+cluster://` URL, the library lists the keys itself. Its `reset` then deleted 4 of 4 keys on two nodes a site.
+- rq's script learns each job's key from the queue, and those keys are in any slots. The partitions of a transaction are fixed before it runs, and the script ends at its first undeclared key.
+  Repeating it with that slot would take a round trip for each job, so it would exceed the deadline from about 20 jobs on ring7.
+
+For the third, ioredis sends nothing: `Pipeline.exec` rejects any command whose keys have several slots. `autoPipeliningIgnoredCommands: ["fcall"]` avoided that for automatic pipelines.
 
 ## No reply keeps a busy worker running
 
