@@ -18,7 +18,7 @@ import (
 // This file chooses the snapshots of a salvage, and reports what they lack (rule X23).
 
 const (
-	// salvagePlanInterval exceeds the interval at which a suspended piece asks for its inputs, and that of checkpoints.
+	// salvagePlanInterval exceeds the interval at which a suspended piece asks for its inputs, that of checkpoints, and the delay of a suspension.
 	salvagePlanInterval = 1500 * time.Millisecond
 	maxSalvagePlanCount = int(retryTimeout / salvagePlanInterval)
 )
@@ -39,11 +39,13 @@ func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *sa
 		s.releaseLease = c.startLeaseRenewal(ctx, admin.CutLease{ID: pinned.ID, IsForSalvage: true}, leaseRenewalInterval)
 		// A moving slot is missed if its destination is pinned before the copy, and its source after the deletion.
 		mayMissMovingSlot, current := planCount == 1 && s.slots.CountSlots() < slotmap.SlotCount, s.measureProgress()
-		if !mayMissMovingSlot && (len(current) == 0 || maps.Equal(current, previous)) || planCount == maxSalvagePlanCount {
+		// Until a piece without its inputs is suspended, a snapshot has none of the later writes, and does not show that.
+		mayHaveWaitingPiece := planCount == 1 && len(s.Survivors) > 1
+		if !mayMissMovingSlot && !mayHaveWaitingPiece && (len(current) == 0 || maps.Equal(current, previous)) || planCount == maxSalvagePlanCount {
 			break
 		}
 		s.releaseLease()
-		if previous = current; len(current) > 0 {
+		if previous = current; len(current) > 0 || mayHaveWaitingPiece {
 			_ = timer.SleepFor(ctx, salvagePlanInterval) // The next request reports the end of ctx.
 		}
 	}

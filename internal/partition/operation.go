@@ -222,7 +222,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 			byteCost := max(started.charge.cost, max(result.Usage.WrittenBytes, len(result.Reply))/rowformat.LongValueBytes)
 			reply.Cost = uint16(min(p.admission.measuredCosts.recordExecution(started.costClass, result.Usage.Duration)+longValueCreditCost*byteCost, router.MaxCreditCost))
 		}
-		p.deliverReply(started.done, reply)
+		p.deliverAfterSync(result.RequiredInput, started.done, reply)
 	}
 	started.done, started.charge, started.sample, p.freeOperations = nil, dryRunCharge{}, keySample{}, append(p.freeOperations, started)
 }

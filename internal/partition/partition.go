@@ -117,6 +117,7 @@ type Partition struct {
 	overlap           overlapState
 	multiSlot         multiSlotState
 	replyHolds        replyHolds
+	unsyncedReplies   []unsyncedReply
 	backgroundReads   backgroundReads
 	freeOperations    []*startedOperation
 	retriedRefunds    command.RetriedRefunds
@@ -193,6 +194,7 @@ func (p *Partition) Run(ctx context.Context) {
 func (p *Partition) runLoop(ctx context.Context) {
 	defer fiber.SetBatchingInterval(0)
 	defer p.replyHolds.releaseAll()
+	defer p.deliverUnsyncedReplies()
 	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var batch inputs
@@ -252,6 +254,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	if p.isSynced.Swap(false) {
 		p.isSyncing = false
 		p.replica.NotifySynced(now, replica.LogOffset(p.syncingOffset))
+		p.deliverSyncedReplies()
 		if p.releaseBelow != 0 {
 			p.options.Log.Release(uint16(p.options.ID), p.releaseBelow)
 		}

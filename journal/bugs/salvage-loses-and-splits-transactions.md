@@ -29,7 +29,7 @@ Row L4. **Found by** models that tested the backups and the documented limits. I
 
 ## Cost and limits
 
-Apart from rule X25 below, ordinary reads and writes are not affected. A salvage with suspended proposals or splits takes 1.5 s longer, or up to a minute while they keep changing.
+Apart from rule X25 below, ordinary reads and writes are not affected. A salvage of several partitions takes 1.5 s longer, or up to a minute while suspended proposals or splits keep changing.
 The check is conservative: it also lists a transaction that only read the other side, and any transaction with a partition that `--fill-from` supplies. It names only the keys of the side that has the transaction, and only while its input is stored.
 All chosen survivors must run this release.
 
@@ -42,12 +42,25 @@ A replica stored only its own input. If all replicas of a partition crashed befo
 **Fix,** rule X25. From cluster version 2 on, the next log record has the other inputs of each finished piece, or the fact that it is void. A replay passes them to its pieces.
 The first version logged only the pieces that took effect. `TestBackupsUnderMixedLoadKeepTheirPromises` then showed writes behind a void one.
 
-**Cost.** Each piece's other inputs are written to the log once, and stay in memory until the store flush. They count towards the 40 MiB that cause one. Other writes pay nothing, and a record has one more byte.
+**Cost.** Each piece's other inputs are written to the log once, and stay in memory until the store flush. They count towards the 40 MiB that cause one. A record has one more byte.
 
-**What remains.** No reply waits for that record, so a crash of every replica within about 25 ms and a sync of the reply still loses the piece and the writes behind it. The printed time precedes them.
-By reasoning, two ways to close that were rejected. Executing a piece only after the sync costs a sync for each cart on a hot key, which would lower its capacity to a few hundred a second.
-Withholding replies until the sync would delay every write of a partition with carts, for a case in which the partner has lost far more.
-`TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` is expected to fail.
+At first no reply waited for that record, so a crash of every replica within about 25 ms and a sync of a reply still lost the piece and the writes behind it.
+Those writes are in the survivors' logs, but their results depend on an input that no disk has. Two runs with different acknowledged values can leave equal disks, so no salvage can compute them.
+
+**Second fix.** The reply to a piece, and to a write that follows it through a chain of shared keys, waits until the input is synced. The replica starts that sync at its next possible flush.
+A slot-wide or global proposal counts as sharing every key. Execution does not wait, so a hot key keeps its capacity; executing a piece only after the sync would lower that to a few hundred carts a second.
+
+**Cost.** Those replies wait for up to one `status_interval` or batching interval, the sync in flight and one more. While an input is unsynced, each executed proposal costs a map lookup for each key.
+Other replies do not wait. `TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` and `replica.TestRuleX25OnlyProposalsBehindAnUnsyncedPieceRequireItsInput` cover it.
+
+**Limits.** Cluster version 1 has no inputs in its log. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
+
+## A piece that is not yet suspended
+
+**Found by** a model that read the code. A piece without its input holds the stable position for about 1 s. A salvage that started in that second saw no suspended proposal, accepted its first snapshots,
+and lacked the acknowledged writes of other keys above the piece. Its printed time preceded them.
+
+**Fix.** With several partitions, a salvage never accepts its first snapshots, and takes the next after 1.5 s. The test is `nodesim.TestSalvageHasWriteAboveAPieceThatIsNotYetSuspended`.
 
 ## Slots that moved after the backup of --fill-from
 

@@ -271,4 +271,6 @@ type Result struct {
 	AttemptCount int
 	// HasConflict is set for a proposal that met another pending write on one of its keys.
 	HasConflict bool
+	// RequiredInput delays the reply until Replica.IsInputSynced holds for it.
+	RequiredInput InputNumber
 }

@@ -107,7 +107,8 @@ func (r *Replica) finishTask(t *task) {
 	if p.involvesTransaction() && !r.finishTransactionTask(t) {
 		return
 	}
-	request := p.request
+	dependencies := &r.transactions.inputLog.dependencies
+	request, requiredInput := p.request, dependencies.addProposal(p)
 	if len(t.undeclared) > 0 {
 		r.counters.UndeclaredKeys++
 		if r.observeUndeclared != nil {
@@ -125,6 +126,7 @@ func (r *Replica) finishTask(t *task) {
 	if request != nil {
 		if !p.isRead {
 			r.acknowledgements.recordWrite(r.identity.member.Incarnation, p)
+			request.requiredInput, dependencies.awaited = requiredInput, max(dependencies.awaited, requiredInput)
 		}
 		request.hasConflict, request.usage = p.hasConflict, t.usage
 		request.deliverResult(OutcomeExecuted, t.reply)

@@ -92,6 +92,9 @@ func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 	if p.involvesTransaction() {
 		r.recordResolution(p)
 	}
+	if state == stateNoEffect {
+		r.transactions.inputLog.dependencies.addProposal(p)
+	}
 	if p.request != nil {
 		r.resolveAttempt(p.request, state)
 	}

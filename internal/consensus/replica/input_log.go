@@ -8,7 +8,7 @@ import (
 )
 
 // The log has the partners' inputs of each piece that has taken effect, and each void attempt, until the store has the result (rule X25). A replay
-// therefore reaches the writes behind that piece even if the partners have lost their disks. No reply waits for that record.
+// therefore reaches the writes behind that piece even if the partners have lost their disks.
 
 // inputRecordVersion is the first format version of a log record with inputs.
 const inputRecordVersion = 6
@@ -32,6 +32,7 @@ type inputLog struct {
 	byteCount int
 	// The first loggedCount entries are in the log. A running rewrite must pass the first rewriteCount.
 	loggedCount, rewriteCount int
+	dependencies              inputDependencies
 }
 
 func serializePartnerInputs(c *codec.Coder, coded *partnerInputs) {
@@ -55,6 +56,7 @@ func (r *Replica) retainPartnerInputs(c *piece) {
 	}
 	l := &r.transactions.inputLog
 	l.entries, l.byteCount = append(l.entries, added), l.byteCount+len(added.encoded)
+	l.dependencies.retained++
 	r.checkpoints.unflushedBytes += len(added.encoded)
 }
 
@@ -64,6 +66,7 @@ func (l *inputLog) collectUnlogged(maxBytes int) (collected [][]byte) {
 		collected = append(collected, l.entries[l.loggedCount].encoded)
 		maxBytes -= len(l.entries[l.loggedCount].encoded)
 	}
+	l.dependencies.logged = max(l.dependencies.logged, l.dependencies.retained-InputNumber(len(l.entries)-l.loggedCount))
 	return collected
 }
 

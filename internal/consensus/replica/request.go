@@ -32,6 +32,7 @@ type request struct {
 	attempt                *proposal // nil unless a proposal for this request may still take effect
 	loadCursor             int       // of a barrier read; see loadLongRows
 	attemptCount           int
+	requiredInput          InputNumber
 	assignedAt             time.Duration // of the attempt
 	exclusionCount         int           // consecutive aborts in excludedEpoch
 	excludedEpoch          order.Epoch
@@ -314,7 +315,7 @@ func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
 		q.isReturned = q.isReturned || outcome == OutcomeMoved && q.Claims.CountSlots() > 1 // Its successors in the other slots must not overtake it.
-		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
+		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict, RequiredInput: q.requiredInput})
 	}
 }
 

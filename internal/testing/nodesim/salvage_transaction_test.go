@@ -17,7 +17,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -164,7 +163,7 @@ func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
 	})
 }
 
-// Both replicas crash before they have logged the partner's input.
+// Both replicas crash at the reply, which must wait until the log has the partner's input.
 func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
@@ -179,12 +178,29 @@ func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *te
 		p.crashAndWipeSecondPartition()
 		directory, _, err := p.runSalvage(m, true)
 		testutil.RequireNoError(t, err)
-		knownissue.ExpectIntermittentFailure(t, func() error {
-			if count := p.restoreCounters(directory)[0]; count != 2 {
-				return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 2", count, counterKeys[0])
-			}
-			return nil
-		})
+		if count := p.restoreCounters(directory)[0]; count != 2 {
+			t.Errorf("the salvage has the value %d for %s; expected the acknowledged 2", count, counterKeys[0])
+		}
+	})
+}
+
+// A piece whose partner is lost holds the stable position until it is suspended, while writes of other keys are acknowledged.
+func TestSalvageHasWriteAboveAPieceThatIsNotYetSuspended(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		const issueDelay = 15 * time.Millisecond // after the offers, and before the round trip ends
+		time.Sleep(storeFlushDuration)
+		p.stopLastSite()
+		m := p.Sites[0][0]
+		go p.runCommand(m, "MSET", storedKeys[0], 1, storedKeys[1], 1)
+		time.Sleep(issueDelay)
+		restartEmpty(p.Sites[0][1], p.Sites[1][1])
+		p.Sites[2][1].Start()
+		p.requireFirstReply(m, "1", "INCR", counterKeys[0])
+		directory, _, err := p.runSalvage(m, true)
+		testutil.RequireNoError(t, err)
+		if count := p.restoreCounters(directory)[0]; count != 1 {
+			t.Errorf("the salvage has the value %d for %s; expected the acknowledged 1", count, counterKeys[0])
+		}
 	})
 }
 

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+func TestRuleX25OnlyProposalsBehindAnUnsyncedPieceRequireItsInput(t *testing.T) {
+	var d inputDependencies
+	requireInput := func(description string, expected InputNumber, isPiece bool, keys ...order.KeyHash) {
+		t.Helper()
+		if isPiece {
+			d.retained++
+		}
+		if actual := d.addProposal(&proposal{isPiece: isPiece, keys: keys}); actual != expected {
+			t.Errorf("%s requires the input %d; expected %d", description, actual, expected)
+		}
+	}
+	requireInput("a piece", 1, true, 1)
+	requireInput("a write of another key", 0, false, 2)
+	requireInput("a write of both keys", 1, false, 1, 2)
+	requireInput("a write behind that one", 1, false, 2)
+	d.logged = d.retained
+	requireInput("a piece during the sync", 2, true, 3)
+	d.recordSync()
+	requireInput("a write behind the synced piece", 0, false, 1)
+	requireInput("a write behind the unsynced piece", 2, false, 3)
+	requireInput("a slot-wide write", 2, false, order.GetSlotKey(0))
+	requireInput("a write behind that one", 2, false, 4)
+	d.logged = d.retained
+	d.recordSync()
+	requireInput("a write after both syncs", 0, false, 3)
+}
