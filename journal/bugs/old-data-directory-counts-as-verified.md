@@ -29,8 +29,13 @@ That release neither writes the file nor reads it, so the bug remained around an
 A proof with a lower version is ignored. Its directory either ran before this one, or was a copy that lacked records. Without a wrong `trust-disk`, such a copy counts only in a new epoch,
 which f+1 other sites know. Counting it would make the upgrade after each move a reboot.
 
-The search lists the runtime directory once for each start. Two cases are beyond this release: 05be01f4 runs both on the other directory and after the return,
-or it ran there for a node without any replica, whose vote file names no node.
+The search lists the runtime directory once for each start.
+
+A node without any replica has no incarnation to search for, and a vote's file names no node. Its start therefore voids its own vote's proof if any other directory has one.
+Where several nodes share a runtime directory, its restart then counts as a reboot. That matters only while it is assigned the first partition and has yet to receive it.
+
+**What remains.** 05be01f4 runs both on the other directory and after the return. No later code runs between those, so it could only leave no proof that 05be01f4 accepts.
+That would make every rollback a reboot, and change nothing for a node that has only run that release.
 
 **Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`. `TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan` has the sequences of releases.
-`TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere` is the expected failure for a node without any replica.
+`TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere` covers a node without any replica. `TestProofIsVoidIfEarlierReleaseRunsElsewhereAndReturns` is expected to fail.

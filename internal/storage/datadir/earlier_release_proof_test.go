@@ -1,7 +1,7 @@
 package datadir
 
 import (
-	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 
@@ -13,52 +13,59 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
+const firstPath, secondPath = "/first", "/second"
+
 // directoryRun is one run of a node. Release 05be01f4 uses the proofs without ClaimProofs.
 type directoryRun struct {
 	path             string
 	isEarlierRelease bool
 }
 
+// replayRuns reports whether the last of runs finds the proofs of its replica and of its vote.
+func replayRuns(t *testing.T, memory *diskproof.Memory, runs []directoryRun) (hasProof, hasLineage bool) {
+	const bootstrap, voteDigest = 7, 9
+	options := Options{FileSystem: vfs.NewMem(), Memory: memory, Logger: slog.New(slog.DiscardHandler)}
+	versions, lineages := map[string]replica.DiskVersion{}, map[string]uint64{}
+	for index, run := range runs {
+		d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: run.path}
+		if versions[run.path] == 0 && index > 0 { // It is a copy of the first.
+			d.previousPath, versions[run.path] = firstPath, versions[firstPath]
+		}
+		testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.GetStoreDirectory(0), 0o700))
+		if !run.isEarlierRelease {
+			testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
+		}
+		proof, err := memory.Open(d.GetStoreDirectory(0))
+		testutil.RequireNoError(t, err)
+		vote, err := memory.OpenVote(d.Path, voteDigest)
+		testutil.RequireNoError(t, err)
+		hasProof, hasLineage = proof.LoadProof().Incarnation != 0, vote.GetLineage() == lineages[run.path]
+		versions[run.path], lineages[run.path] = versions[run.path]+1, vote.GetLineage()
+		proof.StoreProof(replica.DiskProof{Incarnation: 1, Boot: replica.BootID(index + 1), Version: versions[run.path]})
+	}
+	return hasProof, hasLineage
+}
+
 func TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan(t *testing.T) {
-	const bootstrap, voteDigest, first, second = 7, 9, "/first", "/second"
 	for name, test := range map[string]struct {
 		runs       []directoryRun
 		isVerified bool // in the last run
 	}{
-		"earlier release on the other directory": {[]directoryRun{{first, false}, {second, true}, {first, false}}, false},
-		"upgrade at the return":                  {[]directoryRun{{first, true}, {second, true}, {first, false}}, false},
-		"rollback at the return":                 {[]directoryRun{{first, false}, {second, false}, {first, true}}, false},
-		"upgrade on the other directory":         {[]directoryRun{{first, true}, {second, false}, {first, true}}, false},
-		"rollback at a second return":            {[]directoryRun{{first, false}, {second, false}, {first, false}, {second, true}}, false},
-		"rollback after the upgrade's return":    {[]directoryRun{{first, true}, {second, true}, {first, false}, {second, true}}, false},
-		"upgrade after a move":                   {[]directoryRun{{first, true}, {second, true}, {second, false}}, true},
-		"restart after the return":               {[]directoryRun{{first, false}, {second, true}, {second, true}, {first, false}, {first, false}}, true},
+		"earlier release on the other directory": {[]directoryRun{{firstPath, false}, {secondPath, true}, {firstPath, false}}, false},
+		"upgrade at the return":                  {[]directoryRun{{firstPath, true}, {secondPath, true}, {firstPath, false}}, false},
+		"rollback at the return":                 {[]directoryRun{{firstPath, false}, {secondPath, false}, {firstPath, true}}, false},
+		"upgrade on the other directory":         {[]directoryRun{{firstPath, true}, {secondPath, false}, {firstPath, true}}, false},
+		"rollback at a second return":            {[]directoryRun{{firstPath, false}, {secondPath, false}, {firstPath, false}, {secondPath, true}}, false},
+		"rollback after the upgrade's return":    {[]directoryRun{{firstPath, true}, {secondPath, true}, {firstPath, false}, {secondPath, true}}, false},
+		"upgrade after a move":                   {[]directoryRun{{firstPath, true}, {secondPath, true}, {secondPath, false}}, true},
+		"restart after the return":               {[]directoryRun{{firstPath, false}, {secondPath, true}, {secondPath, true}, {firstPath, false}, {firstPath, false}}, true},
 	} {
 		for memoryName, memory := range map[string]*diskproof.Memory{"simulated memory": {}, "runtime directory": nil} {
 			t.Run(name+"/"+memoryName, func(t *testing.T) {
 				runtimeDirectory := t.TempDir()
 				t.Setenv(diskproof.DirectoryVariable, runtimeDirectory)
 				t.Cleanup(func() { testutil.RequireNoError(t, diskproof.RemoveDirectory(runtimeDirectory)) })
-				options := Options{FileSystem: vfs.NewMem(), Memory: memory, Logger: slog.New(slog.DiscardHandler)}
-				versions, lineages := map[string]replica.DiskVersion{}, map[string]uint64{}
-				var hasProof, hasLineage bool
-				for index, run := range test.runs {
-					d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: run.path}
-					if versions[run.path] == 0 && index > 0 { // It is a copy of the first.
-						d.previousPath, versions[run.path] = first, versions[first]
-					}
-					testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.GetStoreDirectory(0), 0o700))
-					if !run.isEarlierRelease {
-						testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
-					}
-					proof, err := memory.Open(d.GetStoreDirectory(0))
-					testutil.RequireNoError(t, err)
-					vote, err := memory.OpenVote(d.Path, voteDigest)
-					testutil.RequireNoError(t, err)
-					hasProof, hasLineage = proof.LoadProof().Incarnation != 0, vote.GetLineage() == lineages[run.path]
-					versions[run.path], lineages[run.path] = versions[run.path]+1, vote.GetLineage()
-					proof.StoreProof(replica.DiskProof{Incarnation: 1, Boot: replica.BootID(index + 1), Version: versions[run.path]})
-				}
+				hasProof, hasLineage := replayRuns(t, memory, test.runs)
 				if hasProof != test.isVerified || hasLineage != test.isVerified {
 					t.Errorf("hasProof is %t and hasLineage is %t; expected %t for both", hasProof, hasLineage, test.isVerified)
 				}
@@ -67,14 +74,24 @@ func TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan(t *testing.T) {
 	}
 }
 
+func TestProofIsVoidIfEarlierReleaseRunsElsewhereAndReturns(t *testing.T) {
+	hasProof, hasLineage := replayRuns(t, &diskproof.Memory{}, []directoryRun{{firstPath, false}, {secondPath, true}, {firstPath, true}})
+	knownissue.ExpectFailure(t, func() error {
+		if hasProof || hasLineage {
+			return fmt.Errorf("hasProof is %t and hasLineage is %t after the return; expected false for both", hasProof, hasLineage)
+		}
+		return nil
+	})
+}
+
 // The directories have no store, so the only proof is that of the vote on the membership.
 func TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere(t *testing.T) {
-	const bootstrap, voteDigest, first, second = 7, 9, "/first", "/second"
-	checkReturn := func(isEarlierRelease bool) error {
+	const bootstrap, voteDigest = 7, 9
+	for _, between := range []directoryRun{{secondPath, false}, {secondPath, true}, {firstPath, false}, {firstPath, true}} {
 		options := Options{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}, Logger: slog.New(slog.DiscardHandler)}
 		var lineages []uint64
-		for _, run := range []directoryRun{{first, false}, {second, isEarlierRelease}, {first, false}} {
-			d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: first}
+		for _, run := range []directoryRun{{firstPath, false}, between, {firstPath, false}} {
+			d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: firstPath}
 			testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.Path, 0o700))
 			if !run.isEarlierRelease {
 				testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
@@ -83,11 +100,8 @@ func TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere(t *testin
 			testutil.RequireNoError(t, err)
 			lineages = append(lineages, vote.GetLineage())
 		}
-		if lineages[2] == lineages[0] {
-			return errors.New("the vote in /first has kept its lineage after a run on /second; expected a new one")
+		if hasLineage, expected := lineages[2] == lineages[0], between.path == firstPath; hasLineage != expected {
+			t.Errorf("hasLineage is %t after the run %+v; expected %t", hasLineage, between, expected)
 		}
-		return nil
 	}
-	testutil.RequireNoError(t, checkReturn(false))
-	knownissue.ExpectFailure(t, func() error { return checkReturn(true) })
 }

@@ -58,6 +58,7 @@ func (d *Directory) storeProofOwner(bootstrap membership.BootstrapID, onChange f
 }
 
 // voidLaterProofs voids the proofs, for any path, that have the incarnation of one of ids and a higher version.
+// Without any such incarnation it calls voidAmbiguousVote.
 func (d *Directory) voidLaterProofs(ids []placement.PartitionID) (isFound bool, _ error) {
 	versions := map[replica.IncarnationID]replica.DiskVersion{}
 	for _, id := range ids {
@@ -70,12 +71,20 @@ func (d *Directory) voidLaterProofs(ids []placement.PartitionID) (isFound bool, 
 		}
 	}
 	if len(versions) == 0 {
-		return false, nil
+		return false, d.voidAmbiguousVote()
 	}
 	return d.Memory.VoidMatchingProofs(func(proof replica.DiskProof) bool {
 		version, isOwn := versions[proof.Incarnation]
 		return isOwn && proof.Version > version
 	})
+}
+
+// voidAmbiguousVote voids the proof of this directory's vote if another directory has one, since that file names no node.
+func (d *Directory) voidAmbiguousVote() error {
+	if count, err := d.Memory.CountVotes(); err != nil || count < 2 {
+		return err
+	}
+	return d.Memory.VoidVote(d.Path)
 }
 
 // voidProofs voids the proofs of the data directory at path: its vote, the partitions that it has now, and ids.

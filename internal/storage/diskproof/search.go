@@ -29,6 +29,16 @@ func (m *Memory) VoidAllVotes() error {
 	return visitFiles(m, voteExtension, func(file *mappedFile[voteContent]) { file.content.stamp.Store(0) })
 }
 
+// CountVotes counts the data directories whose votes have a proof.
+func (m *Memory) CountVotes() (count int, _ error) {
+	err := visitFiles(m, voteExtension, func(file *mappedFile[voteContent]) {
+		if file.content.stamp.Load() == file.stamp {
+			count++
+		}
+	})
+	return count, err
+}
+
 // visitFiles skips a file that cannot be mapped, such as another user's, since that has verified no run of this node.
 func visitFiles[Content any](memory *Memory, extension string, visit func(*mappedFile[Content])) error {
 	if memory != nil {
