@@ -150,6 +150,11 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if err != nil {
 		return Operation{}, err
 	}
+	if parsed.Opcode == registry.OpcodeResolve {
+		if err := options.Permissions.checkResolvedToken(token.Name); err != nil {
+			return Operation{}, err
+		}
+	}
 	if useChannelAsKey(&parsed); !hasToken && isScriptCommand(spec) {
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options)
 	}

@@ -1,30 +1,29 @@
 package command_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const (
 	restrictedAbort      = "a=a*: RESOLVE a{s} t 0 => *1 aborted"
+	replyTokenName       = "-NOPERM No permissions to resolve this token, which matches none of the user's key_patterns; retry the write with it instead, or use tokens that match"
 	replyTokenMismatch   = "-ERR this token was already used for a different command"
 	replyTokenOutOfScope = "-ERR a user with key_patterns has committed a write with this token, and may not access this key; resolve it with a key of that write, or retry your write"
 )
 
 func TestRestrictedUserCannotAbortWriteOfOtherKeys(t *testing.T) {
-	d := newDatabase(t)
-	d.options.Permissions = command.NewKeyPermissions("carts", []string{"cart:*"})
-	d.runLine("RESOLVE cart:{s} order-1 0")
-	d.options.Permissions = nil
-	knownissue.ExpectFailure(t, func() error {
-		if reply := d.runLine("ONCE order-1 INCR seat:{s}"); reply != ":1" {
-			return fmt.Errorf("the write got %q after another user's RESOLVE, expected :1", reply)
-		}
-		return nil
+	const refusal = "carts=cart:*: RESOLVE cart:{s} order-1 0 => " + replyTokenName
+	runScriptsAsUsers(t, map[string]string{
+		"unused token": refusal + `
+			root: ONCE order-1 INCR seat:{s} => :1`,
+		"token of its own failed transaction": `
+			carts=cart:*: MULTI TOKEN cart:{s} order-1; CHECK cart:{s} EXISTS => -CHECKFAILED 1 cart:{s}
+			` + refusal + `
+			root: ONCE order-1 INCR seat:{s} => :1`,
+		"token that matches its patterns": `
+			carts=cart:*: RESOLVE cart:{s} cart:order-1 0 => *1 aborted
+			root: ONCE cart:order-1 INCR seat:{s} => ` + replyAbortedToken,
 	})
 }
 

@@ -6,12 +6,24 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // All users share the names of tokens, so that a write takes effect at most once whichever user retries it.
 
 var errTokenOwner = errors.New("NOPERM No permissions to access this token, which belongs to another user")
+
+var errTokenName = errors.New("NOPERM No permissions to resolve this token, which matches none of the user's key_patterns; " +
+	"retry the write with it instead, or use tokens that match")
+
+// checkResolvedToken returns an error if the user may not send RESOLVE for token, which can abort the write of any user.
+func (k *KeyPermissions) checkResolvedToken(token []byte) error {
+	if version.GetActive() >= 2 && !k.PermitsKey(token) {
+		return errTokenName
+	}
+	return nil
+}
 
 // mayAccessToken reports whether the program's user may learn the outcome in a stored record.
 func (p *program) mayAccessToken(token *rowformat.TokenRecord) bool {

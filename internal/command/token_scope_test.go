@@ -10,7 +10,7 @@ import (
 func TestRestrictedObserverAgreesWithTheSender(t *testing.T) {
 	const resolve, aborted = "RESOLVE order:{s} order-1 0", "*1 aborted"
 	d := newDatabase(t)
-	d.options.Permissions = command.NewKeyPermissions("orders", []string{"order:*"})
+	d.options.Permissions = command.NewKeyPermissions("orders", []string{"order:*", "order-*"})
 	observed := d.runLine(resolve)
 	d.options.Permissions = nil
 	d.runLine("ONCE order-1 DECRBY wallet:{s} 30")

@@ -30,6 +30,6 @@ This history is also the one in which a restricted user aborts another's write. 
 
 The first option, which undoes that part of the earlier fix. A wrong answer about a payment is worse than a write that fails with a clear error and no effect, and the second option breaks documented programs.
 An unused token gets the record of the release, so another restricted user's `RESOLVE` of it gets `-NOPERM` again; two cases that were written for the undone design now expect that.
-Its cost is that the abort of row S2 is open again.
+That reopened the abort of row S2, until [tokens had to match the patterns](restricted-user-aborts-foreign-write.md#the-abort).
 
 Tests: `TestRestrictedObserverAgreesWithTheSender`, and `TestResolveAbortsWritesOfEveryUser`, which runs under both cluster versions again.

@@ -1,6 +1,6 @@
 # A user with key patterns can abort another user's write
 
-Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it. The first use of another's token is fixed, and the abort is open.
+Row S2: `restricted_user_aborts_foreign_write`. A model that tested the documented limits found it.
 
 A user with the pattern `cart:*` sends `RESOLVE cart:{show:1} order-81 1`. Another user's first `ONCE order-81 SET {show:1}seat sold` then gets `-ABORTED`.
 The write has a clear error and no effect, so no data is lost. The token must be known in advance.
@@ -32,11 +32,21 @@ A restricted user's payloads and records with a token have its patterns, which a
 `RESOLVE` by a user without patterns gets an error if a restricted user has committed the token, and may not access the key of the `RESOLVE`. `committed` could be a forged answer about another write, and `aborted` a wrong one about this write.
 So a restricted user who knows a token in advance can still make its victim retry a lost write instead of resolving it.
 
-## The abort stays
+## The abort
 
 With that scope for `RESOLVE`, two observers [disagreed](restricted-observer-gets-aborted.md) about one write, so it was undone. While the reply is `aborted`, the other write must either fail or contradict it.
-Only another reply, or patterns for the names of tokens, would fix both, and either breaks every program that resolves writes as a restricted user.
+So that `RESOLVE` must not get `aborted`, and every fix changes the programs that resolve writes as a restricted user.
+
+**Fix.** From cluster version 2 on, the client's node refuses a restricted user's `RESOLVE` unless the token matches its patterns. An abort still applies to all writes, so all observers agree,
+and a user can abort only within the names that the operator has given it. Writes keep any token. No execution or format changes.
+
+| Option | Why not |
+| --- | --- |
+| Another reply than `aborted`, for the user's scope only | Each such program must learn a reply, and no configuration can spare it that |
+| Refuse only a `RESOLVE` that would store an abort | The same programs must change, but would notice it only at their first lost write. It also changes execution |
+
+**Cost.** Before `upgrade finalize`, such a program must prefix its tokens, or its user needs a pattern for them. Otherwise it can still settle a write by retrying it.
 
 ## Tests
 
-`token_isolation_test.go`. `TestRestrictedUserCannotAbortWriteOfOtherKeys` is expected to fail.
+`token_isolation_test.go`, with `TestRestrictedUserCannotAbortWriteOfOtherKeys` for the abort. The users of the other tests have a pattern for their token.

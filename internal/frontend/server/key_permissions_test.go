@@ -48,7 +48,8 @@ func TestKeyPatternsApplyToEveryKindOfRequest(t *testing.T) {
 	s.restricted.runScript("MULTI => OK", "SET a 1 => QUEUED", "EXEC => EXECABORT Transaction discarded because of: WATCH failed: NOPERM...",
 		"MULTI => OK", script+" => QUEUED", "EXEC => "+replyRefusedKey,
 		"SCRIPT FLUSH => NOPERM...", "CONFIG SET notify-keyspace-events KA => NOPERM...", "DBSIZE => 0",
-		"ONCE t MSET a b a2 b => OK", "RESOLVE a t 0 => [committed OK]", formatExecCall("GET a")+" => [b]", "PUBLISH a 1 => 0", "SPUBLISH a 1 => 0",
+		"RESOLVE a t 0 => NOPERM No permissions to resolve...", formatExecCall("RESOLVE a t 0")+" => NOPERM No permissions to resolve...",
+		"ONCE at MSET a b a2 b => OK", "RESOLVE a at 0 => [committed OK]", formatExecCall("GET a")+" => [b]", "PUBLISH a 1 => 0", "SPUBLISH a 1 => 0",
 		"AUTH root root-password => OK", "GET b => nil")
 }
 
