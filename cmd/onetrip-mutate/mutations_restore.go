@@ -77,4 +77,7 @@ var restoreMutations = []mutation{
 	{"salvage: the time is on the protocol clock", "consensus/replica/staleness.go",
 		"r.timeSource.BoundPresentTime()", "r.now.Timestamp",
 		"testing/nodesim.TestSalvageDatesSurvivorByTheTrueTime"},
+	{"upgrade: a node without replicas keeps its vote after the earlier release ran elsewhere", "storage/datadir/proof_owner.go",
+		"return false, d.voidAmbiguousVote()", "return false, nil",
+		"storage/datadir.TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere"},
 }

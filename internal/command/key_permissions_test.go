@@ -108,6 +108,9 @@ func runScriptsAsUsers(t *testing.T, scripts map[string]string) {
 				for line := range strings.Lines(strings.TrimSpace(script)) {
 					user, request, _ := strings.Cut(strings.TrimSpace(line), ": ")
 					name, patterns, _ := strings.Cut(user, "=")
+					if patterns != "" {
+						patterns += ",[t-z]" // RESOLVE needs a pattern for its token.
+					}
 					d.options.Permissions = command.NewKeyPermissions(name, strings.FieldsFunc(patterns, func(r rune) bool { return r == ',' }))
 					d.runScript(request)
 				}

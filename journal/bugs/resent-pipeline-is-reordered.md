@@ -67,7 +67,7 @@ If W1 has no token, it need not even be refused. It commits on C before W2 does,
 
 The proof needs one lost connection for each further refusal. So it does not exclude a fix for a bounded number of resends, such as the one of the expected failure.
 
-It also needs a pipeline that has one token many times, as a model that reviewed it found. Programs give each write its own token. For those the proof does not exclude this design, which is not built:
+It also needs a pipeline that has one token many times, as a model that reviewed it found. Programs give each write its own token. For those the proof does not exclude this design, which [failed as a prototype](#stopping-the-later-write):
 after a refusal, a connection refuses each later write with a token on that key once. A repeat of a token on that connection shows that its caller has read the earlier replies, and so runs.
 That costs a pool's other callers a retry each, and needs the flag of the third attempt below for a W2 in flight.
 
@@ -82,3 +82,24 @@ The first two were built on the connection, and run three times with go-redis ag
 | Refuse only the W2 that arrived before W1's refusal was sent | It misses the delayed W2 of the script and of both tests. It also needs a new flag through both routers, admission and the replica, since W2 is already in flight |
 | Refuse W1 if a write that is buffered behind it has a recorded token | It misses a resend that arrives in parts, as in the script. A program that repeats a partly refused pipeline would be refused without end |
 | W2 marks the tokens of its connection's earlier unconfirmed writes at every replica, and a mark refuses its token once | It would cover one resend at any node. But under overload on a hot key nearly every refusal then costs a replicated row, and its retry a second proposal, where it now costs neither. A W2 in flight must name all writes in flight before it, in any slot |
+
+## Stopping the later write
+
+The reordering needs a refused W1 and then an executed W2. Two prototypes in `server` kept W2 from running. Their backend answered in 50 ms, refused a tenth of the writes at random for 1 s, and none afterwards.
+Every write was an `ONCE ... INCR` of one key. Each case ran twice.
+
+| Rule | go-redis, 50 callers who retry | The same without retries | One connection shared by independent callers |
+| --- | --- | --- | --- |
+| Measured | Failed calls, 1 to 3 s after the last refusal of the backend | The same | Writes that succeeded during the overload |
+| Today's | 0 | 0 | 91% and 90% |
+| After a refusal, refuse each new token until one is repeated on that connection | 0 | 91% and 95% | 2% and 5% |
+| Refuse a write that is read while a refusal of its connection is unsent | 0 | 0 | 14% and 30% |
+
+The first rule stops the delayed W2, but a healthy cluster then refuses a pool whose callers give up or retry elsewhere, without end. The second leaves the delayed W2 of the script and the test,
+and turns a slight overload of a hot key into an outage for ioredis and node-redis. Limited to go-redis and redis-py by their names it would cost little, but still miss every W2 that is delayed.
+Neither stops a W2 in flight. Both were dropped.
+
+**What any fix costs, also with distinct tokens.** Let a connection carry a refused W1, and then writes of that key with new tokens, each after the last reply. That is both one delayed pipeline and a pool whose callers do not retry.
+For the pool, some W2 must commit. Let the connection and its node then fail. The resent W1 can arrive alone at another node, which must run a write that is new. So it must know of W1 from the surviving nodes.
+Hence each refused token has to be replicated before the next write of that key on its connection commits. That is the last design of the table above: under overload a refusal then costs about as much as the write that it sheds.
+It remains the only design for one resend, and has not been built.
