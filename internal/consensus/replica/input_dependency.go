@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -18,6 +17,7 @@ type inputDependencies struct {
 	// synced <= logged <= retained. A reply waits for awaited.
 	retained, logged, synced, awaited InputNumber
 	byKey                             map[order.KeyHash]InputNumber
+	keys                              []order.KeyHash // of byKey
 	// ofAllKeys is set by the proposals that also conflict with keys which they do not declare.
 	ofAllKeys InputNumber
 }
@@ -39,6 +39,9 @@ func (d *inputDependencies) addProposal(p *proposal) InputNumber {
 	}
 	if latest > max(d.synced, d.ofAllKeys) {
 		for _, key := range p.keys {
+			if d.byKey[key] == 0 {
+				d.keys = append(d.keys, key)
+			}
 			putEntry(&d.byKey, key, latest)
 		}
 	}
@@ -50,7 +53,13 @@ func (d *inputDependencies) needsRecord() bool { return d.awaited > d.logged }
 func (d *inputDependencies) recordSync() {
 	if d.synced < d.logged {
 		d.synced = d.logged
-		maps.DeleteFunc(d.byKey, func(_ order.KeyHash, number InputNumber) bool { return number <= d.synced })
+		d.keys = slices.DeleteFunc(d.keys, func(key order.KeyHash) bool {
+			isSynced := d.byKey[key] <= d.synced
+			if isSynced {
+				delete(d.byKey, key)
+			}
+			return isSynced
+		})
 	}
 }
 

@@ -31,4 +31,7 @@ func TestRuleX25OnlyProposalsBehindAnUnsyncedPieceRequireItsInput(t *testing.T) 
 	d.logged = d.retained
 	d.recordSync()
 	requireInput("a write after both syncs", 0, false, 3)
+	if len(d.byKey)+len(d.keys) > 0 {
+		t.Errorf("byKey is %v and keys is %v after both syncs; expected both empty", d.byKey, d.keys)
+	}
 }
