@@ -60,3 +60,11 @@ func TestBurstOfTransactionsOnOneKeyIsLimitedToItsWindow(t *testing.T) {
 		t.Errorf("expected %d executed transactions, and OutcomeOverloaded for the others", admittedCount)
 	}
 }
+
+func TestDelayedOffersRarelyNeedASecondAttempt(t *testing.T) {
+	t.Parallel()
+	counts, outcomeCounts := runTransactionLoad(t, loadInterval, Link{Delay: time.Millisecond, Jitter: 3 * time.Millisecond}, func(index int) (Key, Key) { return Key(index), Key(index) })
+	if counts["UnissuedPieces"] > loadTransactionCount/100 || outcomeCounts[replica.OutcomeExecuted] != loadTransactionCount {
+		t.Errorf("expected %d executed transactions, and at most 1%% unissued pieces", loadTransactionCount)
+	}
+}
