@@ -15,3 +15,8 @@ The keys of lost writes are now counted apart from those of answered ones, so th
 A later command of that connection that shares a key with a waiting one waits too.
 
 **Tests.** `router.TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered` failed before. `TestCommandsBehindLostPieceAreRefusedIfNoPieceHasAnOutcome` and `TestAnsweredTransactionReleasesNoKeyOfAnotherLostWrite` guard the order.
+
+The first version of the fix refused some held commands with "the command's hash slot moved", which the next recorded history showed. They get the refusal of a failed route, as before.
+`TestRefusalsAfterLostPiecesNameTheirCause` draws pipelines and failures, and failed on that.
+
+**Not covered.** A node in the middle of a fallback route does not know a piece's transaction. By reading, it can still give this refusal if its link to the piece's replica fails and returns within 3 s. That was not seen.

@@ -26,8 +26,18 @@ type hold struct {
 	keys         map[order.KeyHash]struct{}
 	// spansSlots is set once it awaits an operation on several slots. See hold_multislot.go.
 	spansSlots bool
+	// hasLostPiece is set once it awaits the partner of a lost piece. See lost.go.
+	hasLostPiece bool
 	// expiredCount is the number of tasks that have expired. keys still has theirs.
 	expiredCount int
+}
+
+// getOvertakenReply returns the refusal of an operation of h that has lost its order.
+func (h *hold) getOvertakenReply() Reply {
+	if h.hasLostPiece {
+		return ReplyNoQuorum
+	}
+	return replyOvertaken
 }
 
 // conflictsWith is false for a nil hold.
@@ -72,7 +82,7 @@ func (c *core) finishAwaitedRequest(r *request) {
 	r.hold = nil
 	h.awaitedCount--
 	if !r.isMoved {
-		c.refuseHeldTasks(h, replyOvertaken, r.mustFollow)
+		c.refuseHeldTasks(h, h.getOvertakenReply(), r.mustFollow)
 	}
 }
 

@@ -67,7 +67,7 @@ func (c *core) convertMultiSlotReply(r *request, reply Reply) Reply {
 	case r.transaction != nil || r.isWrite() || reply.Outcome != replica.OutcomeExecuted || !r.hasOvertakenHeldTask():
 		return reply
 	}
-	return NewReturnedReply(replyOvertaken)
+	return NewReturnedReply(r.hold.getOvertakenReply())
 }
 
 // hasOvertakenHeldTask reports whether r must follow a task of its hold.

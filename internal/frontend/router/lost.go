@@ -54,7 +54,9 @@ func (c *core) holdSuccessorsOfPieces(f *flow) {
 			c.awaitRequest(r)
 		}
 	}
-	c.awaitDependentRequests(c.holds[f.key.session])
+	h := c.holds[f.key.session]
+	h.hasLostPiece = true
+	c.awaitDependentRequests(h)
 }
 
 // countLostKeys takes a delta of 1 when lost joins lostWrites, and of -1 when it leaves.

@@ -1,7 +1,10 @@
 package router
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -81,4 +84,45 @@ func TestAnsweredTransactionReleasesNoKeyOfAnotherLostWrite(t *testing.T) {
 	s.sent[1].done(replyOK)
 	s.expectSent()
 	s.expectReply("SET a 2", string(replyBehindUnknown.Data))
+}
+
+// Each seed interleaves a pipeline with failures of both routes, ticks and replies. No slot moves.
+func TestRefusalsAfterLostPiecesNameTheirCause(t *testing.T) {
+	formats := []string{"SET a %d", "SET b %d", "MSET a %d b 1", "MSET d %d b 1", "GETRANGE a 0 %d", "GETRANGE b 0 %d", "EXISTS a b {a}%d", "SUNION b d {d}%d"}
+	for seed := range uint64(300) {
+		s, random := newSlotScript(t), rand.New(rand.NewPCG(seed, 0))
+		var lines []string
+		var outstanding []submission
+		for step := range 120 {
+			switch action, f := random.IntN(12), s.flows[flowKey{Session{Number: 1}, placement.PartitionID(random.IntN(2))}]; {
+			case action < 5 && step < 30:
+				lines = append(lines, fmt.Sprintf(formats[random.IntN(len(formats))], step))
+				s.submitLines(lines[len(lines)-1])
+			case action == 5 && f != nil:
+				outstanding = slices.DeleteFunc(outstanding, func(sent submission) bool { return sent.operation.Partition == f.key.partition })
+				s.loseFlow(f.key.partition)
+			case action == 6:
+				s.runTick()
+			case len(outstanding) > 0:
+				reply := NewExecutedReply([]byte(":1\r\n"))
+				if outstanding[0].operation.Participation != nil && random.IntN(2) == 0 {
+					reply = []Reply{ReplyOverloaded, NewReturnedReply(ReplyNoQuorum)}[random.IntN(2)]
+				}
+				outstanding[0].done(reply)
+				outstanding = outstanding[1:]
+			}
+			s.runDeferredSteps()
+			outstanding, s.submissions = append(outstanding, s.submissions...), nil
+		}
+		s.now += RequestTimeout
+		s.runTick()
+		hasUnknown := false
+		for _, line := range lines {
+			s.expectReply(line, "")
+			reply := s.replies[line]
+			if hasUnknown = hasUnknown || reply == string(ReplyUnknown.Data); reply == "" || reply == string(replyOvertaken.Data) || reply == string(replyBehindUnknown.Data) && !hasUnknown {
+				t.Fatalf("seed %d: %s has the reply %q; the replies are %q", seed, line, reply, s.replies)
+			}
+		}
+	}
 }
