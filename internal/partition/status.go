@@ -28,7 +28,7 @@ func (p *Partition) publishServing() {
 		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isLearner)
 	}
 	isUnhealthy := p.checkHealthConditions()
-	p.isServing.Store(p.replica.IsServing() && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy)
+	p.isServing.Store((p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy)
 	p.replica.SetReturningRequests(!p.isServing.Load())
 }
 

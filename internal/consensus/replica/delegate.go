@@ -10,6 +10,17 @@ import (
 
 const reasonCutDelegate = "a site is cut off from its delegate"
 
+// IsReplacingDelegate reports whether the replica does not serve only because it has just lost its delegate, so that it will
+// in the fallback. Its requests should wait for that: another site may have failed with the delegate, and would lose them.
+func (r *Replica) IsReplacingDelegate() bool {
+	current := r.epochs.getIssuing()
+	if !r.needsOnlyOrigin(current) {
+		return false
+	}
+	origin := current.getStream(r.site, mainLane).origin
+	return !r.links.connected.Has(origin) && r.now.Monotonic-r.links.lastConnectedAt[origin] < r.getFailoverTimeout()
+}
+
 // findDelegateLinks returns the live sites of s that this replica knows to be connected to their origin, and those
 // that it knows to be cut off. It knows neither of a link whose two ends it is not connected to.
 func (r *Replica) findDelegateLinks(s *scheme.Scheme) (linked, cut knowledge.SiteSet) {

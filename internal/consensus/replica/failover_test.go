@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,26 @@ func TestSplitVoteOnProposalOfFailedSiteShortensStallTimeout(t *testing.T) {
 		a.progress.restartTimeout(a.now.Monotonic - a.getStallTimeout()/3 - time.Millisecond)
 		selected := a.selectEpochsToSeal(membership{failed: knowledge.NewSiteSet(c.site), live: knowledge.NewSiteSet(a.site, b.site), isViable: true})
 		if (len(selected) > 0) != isSplit {
+			t.Errorf("with isSplit=%t, %d epochs are selected for a seal", isSplit, len(selected))
+		}
+	}
+}
+
+func TestSplitVoteIsSealedAtOnceAfterItsFailedSiteIsDropped(t *testing.T) {
+	for _, isSplit := range []bool{false, true} {
+		a, b, c := startNodes(t, buildTestPlan(false))
+		first, survivors := a.epochs.getLatest(), knowledge.NewSiteSet(a.site, b.site)
+		s := first.getStream(c.site, mainLane)
+		p := &proposal{timestamp: a.now.Timestamp, stream: s, sequence: 1}
+		if isSplit {
+			p.rejected, s.voted[b.site] = knowledge.NewSiteSet(b.site), 1
+		}
+		s.proposals, s.voted[a.site] = append(s.proposals, p), 1
+		a.links.setSites(survivors, survivors, a.now.Monotonic)
+		next := *first.configuration
+		next.Epoch, next.Scheme = first.number+1, next.Scheme.DeriveFallback(survivors)
+		a.addConfiguration(&next)
+		if selected := a.selectEpochsToSeal(membership{live: survivors, isViable: true}); slices.Contains(selected, first) != isSplit {
 			t.Errorf("with isSplit=%t, %d epochs are selected for a seal", isSplit, len(selected))
 		}
 	}

@@ -134,6 +134,8 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
 		dropped := r.findDroppedVoters(e)
 		isBlocking = isBlocking || dropped != 0 && r.isVoter(e) && !e.canCommitWithout(dropped)
+		// A successor that has dropped the failed voters restarts the stall timeout, but does not decide a split vote.
+		isBlocking = isBlocking || dropped != 0 && r.isVoter(e) && hasSplitVote(e)
 		// Closes keep the stable position moving in an epoch that needs the failed voters, so no stall would end it.
 		isBlocking = isBlocking || hasFailure && planned.isViable && r.isVoter(e) && !e.canCommitWithout(planned.failed)
 		// An origin that never learns of the successor keeps the stable position moving within e.

@@ -143,8 +143,13 @@ func (r *Replica) GetStatus() Status {
 // A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
 	current := r.epochs.getIssuing()
+	return r.needsOnlyOrigin(current) && r.links.connected.Has(current.getStream(r.site, mainLane).origin)
+}
+
+// needsOnlyOrigin is IsServing without the link to this site's origin. current is the issuing epoch, or nil.
+func (r *Replica) needsOnlyOrigin(current *epoch) bool {
 	return current != nil && r.isVoter(current) && r.links.hasQuorum() && r.reachesVoters(current) && !r.isBelowTruncationPosition() && !r.dependsOnUnverifiedDisk() &&
-		r.links.connected.Has(current.getStream(r.site, mainLane).origin) && (!r.isStalled() || r.getConnectedAcceptors(current).IsSufficient(r.siteCount))
+		(!r.isStalled() || r.getConnectedAcceptors(current).IsSufficient(r.siteCount))
 }
 
 // GetHeardSites returns this site, and those whose replicas do not count as silent.

@@ -1,0 +1,30 @@
+# Healthy sites fail commands when two other sites fail
+
+**Found** by the recorded histories of a model's checker, as `majority-commits`: 60 commands at 5fc3621d, while two sites were paused. That history was not kept.
+Two further runs, with 14 rounds of pauses and kills, had 137 such commands in three rounds. They have two causes. No answer was wrong.
+
+## A site that loses its delegate used a fallback route
+
+**Symptom.** Mumbai's node was killed, and Tokyo's a second later. Clients in Singapore got `-UNKNOWN`, and `-NOQUORUM` behind that. Their replies came at the router's deadline, which shows a failed link.
+
+**Cause.** A replica stopped serving as soon as its delegate was disconnected. Its router sent every command to the nearest other site, and lost those that were there when that site failed.
+If both sites pause together, the second is chosen before it counts as silent. [The earlier fix](detour-to-silent-site.md) avoids only sites that already do.
+The logs of those runs do not name the delegates, so that Mumbai was Singapore's is an inference. The node simulator shows the mechanism.
+
+**Fix.** Such a replica needs only the next epoch, which has no delegates and is already being chosen. It keeps its requests, and counts as serving for its router, for the five rounds of a failover. After that it sends them elsewhere, as before.
+
+**Cost.** Where the nearest site had no delegate, a write on the fallback route could commit before the new epoch. It now waits for that. The node also stays ready meanwhile.
+
+**Test.** `nodesim.TestPausesOfLeaderAndNearestSiteFailNoCommandElsewhere`. In one seed it had 20 `-UNKNOWN` and 10 `-NOQUORUM` at the three other sites before the fix.
+
+## A split vote waited for the whole stall timeout
+
+**Symptom.** Tokyo and Singapore were paused. Milan and Ireland refused transactions' keys with `-NOQUORUM` for half a second. One partition's log has the epoch without both after 0.8 s, and the census of the previous one only after 1.6 s.
+Its partners had waited over five rounds for an input by then, which counts as an outage.
+
+**Cause.** A split vote [shortens the stall timeout](failover-from-two-silent-sites-takes-a-second.md) only while its site counts as failed. The epoch that drops the site ends that, and restarts the timeout.
+In the node simulator the short timeout expires 0.4 to 0.6 s after the pause, so the new epoch can win that race. That it did so here is an inference from the times.
+
+**Fix.** An epoch with a split vote is sealed at once if a successor has dropped one of its voters. Nothing else can decide that proposal.
+
+**Test.** `replica.TestSplitVoteIsSealedAtOnceAfterItsFailedSiteIsDropped`. A search of 24 simulated pauses under transactions on hot keys did not hit the race.
