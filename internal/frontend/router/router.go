@@ -139,8 +139,7 @@ func (r *Router) Run(ctx context.Context) {
 		for tickTime := time.Now(); ctx.Err() == nil; ticker.SuspendUntilCoalesced(tickTime) {
 			if arrivalDelay := time.Since(tickTime); arrivalDelay >= 0 {
 				tickTime = tickTime.Add(arrivalDelay.Truncate(tickInterval) + tickInterval)
-				r.lockCore().runTick()
-				r.unlockCore()
+				r.runTick()
 			}
 		}
 	})
