@@ -9,8 +9,19 @@ import (
 // A burst of requests queues on the links. The measured delays show that only a round trip later, when the voters have
 // rejected its last time bounds. None of this affects safety. See journal/bugs/burst-outdates-its-stamps.md.
 
-// A flush proposes requests for 1/burstBudgetDivisor of the links' budget. More than that start a burst.
+// Requests for more than 1/burstBudgetDivisor of the links' budget start a burst.
 const burstBudgetDivisor = 4
+
+// computeBudgetFraction returns the fraction of a link's budget that this flush may spend on requests. A message arrives only as a
+// whole, and the entire budget can take longer than the close slack. But the budget follows the recent rate, so a constant fraction
+// would lower that rate at each of a series of late flushes. The fraction is therefore proportional to the wait for this flush.
+func (r *Replica) computeBudgetFraction() float64 {
+	var wait time.Duration
+	if unassigned := r.requests.unassigned; len(unassigned) > 0 {
+		wait = min(r.now.Monotonic-unassigned[0].arrivalTime, r.getFlushDuration())
+	}
+	return min(max(float64(wait)/float64(r.limits.ActiveInterval), 1)/burstBudgetDivisor, 1)
+}
 
 // DetectBurst runs between Submit and Step. It reports whether the submitted requests have raised GetBurstMargin.
 func (r *Replica) DetectBurst(now Clock) bool {

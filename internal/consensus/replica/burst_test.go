@@ -44,3 +44,20 @@ func TestBurstIsProposedInFractionsOfTheSendBudget(t *testing.T) {
 		t.Errorf("%d flushes have %d proposals, expected %d", burstBudgetDivisor, count, requestCount)
 	}
 }
+
+// A link's budget follows its recent rate. A quarter of it for each late flush would lower that rate to minIssueBudget a flush.
+func TestLateFlushProposesTheWholeSendBudget(t *testing.T) {
+	const budget, payloadBytes, requestCount = 40_000, 1000, 30
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.getSendBudget = func(knowledge.Site) int { return budget }
+	exchangeMessages(a, b, c)
+	initialCount := a.counters.Proposals
+	for range requestCount {
+		a.submitRequest(strings.Repeat("x", payloadBytes))
+	}
+	a.monotonic += burstBudgetDivisor * a.limits.ActiveInterval
+	a.sendTo(b, c)
+	if count := a.counters.Proposals - initialCount; count != requestCount {
+		t.Errorf("the late flush has %d proposals, expected %d", count, requestCount)
+	}
+}
