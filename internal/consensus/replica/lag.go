@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
@@ -15,10 +17,15 @@ type lagMeter struct {
 	aheadSites knowledge.SiteSet
 	// windowCount is the number of windows in a row in which the position advanced, and no site was ahead.
 	windowCount int
+	// stableAge is the age of the stable position at the end of the last window, and isGaining is set if that window has lowered it.
+	stableAge time.Duration
+	isGaining bool
 }
 
 // recordWindow runs at the end of each window.
-func (l *lagMeter) recordWindow(self knowledge.Site, stable order.Position, peers []peer) {
+func (l *lagMeter) recordWindow(self knowledge.Site, stable order.Position, peers []peer, now order.Timestamp) {
+	age := now.Sub(stable.Timestamp)
+	l.stableAge, l.isGaining = age, age < l.stableAge
 	l.aheadSites = 0
 	for site := range knowledge.NewFullSiteSet(len(peers)).Without(self).All() {
 		if stable.IsBefore(l.previousStables[site]) {

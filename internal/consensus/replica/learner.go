@@ -108,16 +108,18 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
-	if r.isCatchingUp() && r.learner.lag.aheadSites != 0 { // Its backlog explains its stalls and the queues of its links.
-		return false, false
-	}
 	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
+	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
+	// A backlog explains the queues of its links, and the stalls of a replica that gains on it or waits for a snapshot.
+	// A starved replica often loses its vote within the first window, and then falls further behind.
+	if r.isCatchingUp() && r.learner.lag.aheadSites != 0 {
+		return isStalling && !r.learner.lag.isGaining && !r.isBelowTruncationPosition(), false
+	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
 	isLagging := r.isVoter(latest) && (r.learner.lag.aheadSites&voters).Count() >= r.getMajority()
 	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
-	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
 	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&

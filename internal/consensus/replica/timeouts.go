@@ -37,7 +37,7 @@ func (r *Replica) buildDelayReport() peerdelay.Report {
 func (r *Replica) recordFlush() {
 	if r.stallMeter.RecordFlush(r.now.Monotonic, r.GetDeadline(), r.getMaxSilence(), r.hasBacklogAlone()) {
 		r.updateShortcuts()
-		r.learner.lag.recordWindow(r.site, r.positions.stable, r.peers)
+		r.learner.lag.recordWindow(r.site, r.positions.stable, r.peers, r.now.Timestamp)
 		isSlow, isNeeded := r.compareWithVoters()
 		r.learner.recordWindow(r.now.Monotonic, isSlow, isNeeded, r.getReturnRank())
 	}

@@ -3,9 +3,11 @@
 package nodesim
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -111,7 +113,7 @@ func runScenario(t *testing.T, scenario Scenario) checkedResult {
 }
 
 func runWithoutReplyLimit(t *testing.T, scenario Scenario) checkedResult {
-	scenario.Log = t.Output()
+	scenario.Log = io.MultiWriter(t.Output(), cmp.Or(scenario.Log, io.Discard))
 	result, err := Run(context.Background(), scenario)
 	t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must not end before its last timeouts.
 	checked := checkedResult{t, result}
