@@ -7,6 +7,16 @@ a learner, a replica reports only its own utilization, and a learner runs after 
 
 `TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite` had 18,799 `-OVERLOADED` at the six other sites before. Five of them now have no error in seeds 1 to 5.
 
+## A starved replica never became a learner
+
+Row T1: the coverage check of `test/promises -long` failed. A starved replica loses its vote at its first silence of 200 ms, long before four slow windows, and e80eb269 exempted every lagging non-voter from the speed check.
+So it kept its priority over its node's clients, and had no backoff before its next vote.
+
+Its stalls now count in each window in which the age of its stable position did not fall, unless it waits for a snapshot. A replica that gains on its backlog stays exempt.
+The cost: one that stalls and loses ground for 2 s after a restart votes at least 2 s later.
+
+`nodesim.TestStarvedReplicaThatHasLostItsVoteBecomesLearner` failed without the fix. So did `-rounds starved-overload -long -seed 21` on four cores, which now passes, as does seed 31.
+
 ## Open
 
 Milan, which takes over the starved site's commands, refused 1,556 and 172 commands in two of those seeds. The test's requirement of no error there, and none at all after 4 s, is an intermittent expected failure.
