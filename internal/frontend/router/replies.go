@@ -55,7 +55,8 @@ func (r *Router) deliverLocalReplies() {
 func (r *Router) runTick() {
 	queue, c := &r.replies, r.lockCore()
 	if c.mayExpireLocalRequest() {
-		for queue.takeReplies(); queue.deliverBatch(c); {
+		for queue.takeReplies(); len(queue.taken) > 0; {
+			queue.deliverBatch(c)
 		}
 		c.runDeferredSteps()
 	}
