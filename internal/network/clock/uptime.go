@@ -28,6 +28,13 @@ type knownUptime struct {
 	lastReading time.Duration
 }
 
+// UptimeReport is a knownUptime at the instant of another node's ListUptimes.
+type UptimeReport struct {
+	Process     uint64        `json:"process"`
+	Elapsed     time.Duration `json:"elapsed"`
+	LastReading time.Duration `json:"last_reading"`
+}
+
 // boundTime subtracts from latest the time that had certainly passed since start, which precedes the snapshot.
 func (s uptimeSnapshot) boundTime(start order.Uptime) order.Timestamp {
 	if s.latest == 0 {
@@ -117,9 +124,24 @@ func (m *Monitor) SnapshotAges() func(order.Uptime) time.Duration {
 	return m.estimator.takeSnapshot(m.readClocks()).measureAge
 }
 
+// ListUptimes returns the monotonic clocks that this node knows, for the ConfirmBounds of another.
+func (m *Monitor) ListUptimes() (reports []UptimeReport) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, known := range m.estimator.listUptimes(m.readMonotonicClock()) {
+		reports = append(reports, UptimeReport{known.Process, known.Elapsed, known.lastReading})
+	}
+	return reports
+}
+
 // ConfirmBounds probes the peers, and returns a function like BoundTime for the instants before this call, which
 // holds after a freeze too. That function returns zero if no majority replied within disagreementTimeout, or the interval has opened.
 func (m *Monitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp {
+	return m.ConfirmReportedBounds(ctx, nil)
+}
+
+// ConfirmReportedBounds is ConfirmBounds that also dates instants by reports. Those precede this call, so their ages are only lower.
+func (m *Monitor) ConfirmReportedBounds(ctx context.Context, reports []UptimeReport) func(order.Uptime) order.Timestamp {
 	m.mutex.Lock()
 	snapshot := m.estimator.takeSnapshot(m.readClocks())
 	m.mutex.Unlock()
@@ -132,6 +154,9 @@ func (m *Monitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Ti
 		return m.estimator.confirmClosedSnapshot(&snapshot, m.readClocks()), nil
 	}); err != nil {
 		snapshot.latest = 0
+	}
+	for _, report := range reports {
+		snapshot.uptimes = append(snapshot.uptimes, knownUptime{order.Uptime{Process: report.Process, Elapsed: report.Elapsed}, report.LastReading})
 	}
 	return snapshot.boundTime
 }

@@ -154,7 +154,7 @@ func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.Partit
 		Machine:        opened,
 		Log:            s.Storage.Log,
 		ProofFile:      proofFile,
-		Monitor:        s.Monitor,
+		Monitor:        siteMonitor{s.Monitor, s},
 		Logger:         s.Logger.With("partition", id),
 		Metrics:        s.Metrics.Partitions,
 		OnFailure:      s.ReportFailure,

@@ -21,7 +21,10 @@ const snapshotBytesPerSecond = 48 << 20
 const methodSnapshot rpc.Method = "snapshot"
 
 // registerMethods registers the call method that sends a snapshot to another replica.
-func (s *Set) registerMethods() { rpc.AddStreamMethod(s.Calls, methodSnapshot, s.sendSnapshot) }
+func (s *Set) registerMethods() {
+	rpc.AddStreamMethod(s.Calls, methodSnapshot, s.sendSnapshot)
+	rpc.AddMethod(s.Calls, methodListUptimes, s.serveListUptimes)
+}
 
 // fetchSnapshot stages a snapshot from the replica at source, which sends only the rows that differ here.
 func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {

@@ -1,0 +1,60 @@
+package replicaset
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/platform/version"
+)
+
+// A transaction or a slot move gives a partition provisional deadlines whose start is on a node that it does not probe.
+// Another node of the site does, so the sweep takes the age of that start from there (rule T6).
+
+const (
+	methodListUptimes rpc.Method = "list-uptimes"
+	// uptimeCallTimeout bounds the delay of a sweep while a node of the site is paused.
+	uptimeCallTimeout = 500 * time.Millisecond
+)
+
+// siteMonitor is the partition.Monitor of a Set.
+type siteMonitor struct {
+	*clock.Monitor
+	set *Set
+}
+
+// ConfirmBounds calls the site's other nodes only for a start that this node cannot date.
+func (m siteMonitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp {
+	measureAge := m.SnapshotAges()
+	confirmOwn := sync.OnceValue(func() func(order.Uptime) order.Timestamp { return m.Monitor.ConfirmBounds(ctx) })
+	confirmFetched := sync.OnceValue(func() func(order.Uptime) order.Timestamp {
+		return m.ConfirmReportedBounds(ctx, m.set.fetchUptimes(ctx))
+	})
+	return func(start order.Uptime) order.Timestamp {
+		if measureAge(start) > 0 || version.GetActive() < 2 {
+			return confirmOwn()(start)
+		}
+		return confirmFetched()(start)
+	}
+}
+
+// fetchUptimes omits the nodes that do not answer.
+func (s *Set) fetchUptimes(ctx context.Context) (uptimes []clock.UptimeReport) {
+	ctx, cancel := context.WithTimeout(ctx, uptimeCallTimeout)
+	defer cancel()
+	v := s.Views.Load()
+	nodes := slices.DeleteFunc(slices.Clone(v.Placement.GetSiteNodes(v.Cluster.GetSite(s.Self))), func(node config.NodeID) bool { return node == s.Self })
+	for _, outcome := range rpc.CallNodes[[]clock.UptimeReport](ctx, s.Calls, nodes, methodListUptimes, struct{}{}) {
+		uptimes = append(uptimes, outcome.Result...)
+	}
+	return uptimes
+}
+
+func (s *Set) serveListUptimes(context.Context, struct{}) ([]clock.UptimeReport, error) {
+	return s.Monitor.ListUptimes(), nil
+}
