@@ -32,4 +32,10 @@ var clockFaultMutations = []mutation{
 	{"rule X22: a write is dated by the follower's protocol clock", "network/clock/unix_time.go",
 		"lags.Median = computeMedian(measured)", "_ = measured",
 		"testing/nodesim.TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric"},
+	{"rule T6: a start on another partition's node counts from the settlement", "partition/replicaset/uptimes.go",
+		"measureAge(start) > 0", "measureAge(start) >= 0",
+		"testing/nodesim.TestProvisionalDeadlinesOfACartAreSettledTogether"},
+	{"rule 7: a reader whose clock is behind keeps its timeout bound", "consensus/replica/read.go",
+		"r.correctTimeoutBound(b, site)", "",
+		"testing/sim.TestRule7ReadWhoseClockIsBehindFollowsUnknownWrite"},
 }

@@ -34,7 +34,15 @@ Two narrower options were examined later, by reasoning only. Neither was built.
 | A census waits only if it sees a rejection beside too few checks | In an ordinary failover, the members that get the hold by relay reject it too, so the partition stops as in the last row |
 | A census waits only if no checker's clock has been confirmed since its check | Confirmation takes f+1 clocks, so one wrong clock in a bare majority stops the partition. Each promise also needs a new field |
 
-`TestSealCommitsNoOutdatedTimeBoundsWithASecondWrongClock` is expected to fail.
+A later attempt looked for anything in the census that tells the runs apart, and found nothing.
+
+| Evidence | Why both runs have it |
+| --- | --- |
+| Site a learns that it was frozen, and withdraws its check | It learns that from d, e and g, after both its check and its freeze. Nothing on its clocks shows which came first |
+| Site a has its clock confirmed before it checks | That takes a round trip from a after the proposal arrives, which is promise 1 |
+| The origin is in the census, and knows that it has not acknowledged the hold | Another acceptor may have executed it and answered a read. Forbidding that makes each site wait for the origin, and does not help in run B, where the origin has failed |
+
+The documents exclude exactly this case from their promise. An absolute deadline is not affected. `TestSealCommitsNoOutdatedTimeBoundsWithASecondWrongClock` is expected to fail.
 
 ## Most wall clocks step ahead
 
@@ -43,4 +51,4 @@ Every clock reading and message is the same. The second run has a majority of ri
 
 Following the holdover instead would keep keys in the first run, and would never end the error of the second. A reboot would also lose the holdover, and with it the protection.
 
-`TestStepOfMostWallClocksExpiresNothingEarly` is expected to fail; `TestIntervalFollowsARepairedMajority` is the second run.
+`TestStepOfMostWallClocksExpiresNothingEarly` was then expected to fail; `TestIntervalFollowsARepairedMajority` was the second run.

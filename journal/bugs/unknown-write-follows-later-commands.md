@@ -61,10 +61,33 @@ Resetting the links on a detected freeze was rejected, since that gives `-UNKNOW
 The cost is one comparison for each message inside a site and each forwarded request. After a freeze, the next hop refuses the writes that it has made too late.
 A write is also returned for one round trip after the link inside the site was reset. The tests are `TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply` and `TestQueuedWriteKeepsItsDeadlineAcrossFreeze`.
 
+## A reader whose clock is behind
+
+A read took the timestamp through which it waits from its own clock, so after a freeze it missed a write in transit. Its barrier's replies show that: each has its sender's clock, read at most the barrier's age earlier.
+If they prove that every other replier's clock was ahead when the barrier was sent, the read takes that timestamp from the earliest of them. A lag below the delay of a reply stays unseen.
+Right clocks give no such proof, so the cost is one comparison for each barrier. The test is `TestRule7ReadWhoseClockIsBehindFollowsUnknownWrite`.
+
 ## What remains
 
-A later command from a site whose protocol clock is behind can precede the write (`TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind`). That clock steps at the next probe from one that is 250 ms ahead, so this takes a freeze or delayed probes.
-A frozen site cannot know the time without a round trip before each command. The other sites reject a timestamp below their closes, but a seal can commit it.
+A later write from a site whose protocol clock is behind can precede the write (`TestRule7UnknownWritePrecedesLaterWriteWhoseClockIsBehind`). That clock steps at the next probe from one that is 250 ms ahead, so this takes a freeze or delayed probes.
+The other sites reject a timestamp below their closes, but a seal can commit it. The documents exclude this case from their promise, and `RESOLVE` orders such a write whatever the clocks do.
+
+No protocol excludes it for all freezes. Assume that with right clocks a write is acknowledged on the replies of its nearest majority to its first message, that every write is answered within 4 s, and that any connected majority serves.
+Of seven sites, the nearest majority of t is t, a, b and x. That of w is w, a, b and x. Sites d and e get no message about these writes until the end.
+Site t appends T to a key, and w appends W before it has heard of T.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| 0 s | T is sent, and acknowledged | Site x fails. Sites t, a and b freeze |
+| 0.3 s | W is sent, and acknowledged. Sites t, w and x fail, and a and b freeze for 10 s | W is sent, and its messages wait |
+| 4.3 s | | W has got `-UNKNOWN`, and w fails |
+| 10 s | | The three resume, and T is sent. Sites a and b receive T, and W 0.3 s later. Site t fails |
+| 11 s | Sites a, b, d and e meet, and read the key | The same |
+
+The other messages of t, w and x are lost. The four then have had the same messages at the same clock readings. In run 1 they must reply TW, so they do in run 2, where T was sent after the `-UNKNOWN`.
+
+That proof takes three frozen sites. Against a single one, rules T9 and T13 could cover every write: a voter rejects a timestamp that its clock has passed by 250 ms, and a seal needs another site's acceptance.
+Every write that a link or a queue delays by that much would then take two more round trips, and the write's site would log and send one more entry. I did not build that, since it adds load under overload, with right clocks.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).
 

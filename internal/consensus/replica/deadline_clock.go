@@ -52,6 +52,20 @@ func (r *Replica) computeAttemptDeadline(q *request) order.Timestamp {
 	return q.convertDeadline(Clock{Monotonic: r.now.Monotonic, Timestamp: r.requests.reachedTime})
 }
 
+// correctTimeoutBound follows the reply of site to b. If each other replier's clock was certainly ahead of this one when b was
+// sent, as after a freeze, it takes the timeout bound from the earliest of them. With right clocks no reply shows that.
+func (r *Replica) correctTimeoutBound(b *barrier, site knowledge.Site) {
+	if replyTime := r.peers[site].header.time; site != r.site && b.replierTime != 0 {
+		if b.replierTime = min(b.replierTime, replyTime); replyTime.Add(b.sentAt-r.now.Monotonic-deadlineMargin) <= b.timeoutBound {
+			b.replierTime = 0
+		}
+	}
+	if b.replierTime != 0 && b.replierTime != order.MaxTimestamp && r.getRepliers(b).Count() >= r.getMajority() {
+		b.timeoutBound, b.replierTime = b.replierTime.Add(-deadlineMargin), 0
+		b.readUpperBound = max(b.readUpperBound, b.timeoutBound)
+	}
+}
+
 // isClientWrite reports whether a router can answer q with -UNKNOWN.
 func (q *request) isClientWrite() bool { return !q.IsRead && q.Deadline != 0 }
 

@@ -24,6 +24,10 @@ type barrier struct {
 	named      []replicationProgress
 	// timeoutBound, unless zero, is not below the timestamp of any write that had timed out when the barrier was sent (rule 7).
 	timeoutBound order.Timestamp
+	// sentAt is the monotonic time of timeoutBound. replierTime is the earliest header time of the other sites' replies, or zero
+	// once one does not prove that this replica's clock was behind. See correctTimeoutBound.
+	sentAt      time.Duration
+	replierTime order.Timestamp
 
 	// While stream, this site's main stream, is open above read upper bound, no replica can execute a proposal
 	// above read upper bound. openers are the repliers that had not closed it further. See getReadUpperBound.
@@ -105,7 +109,9 @@ func (r *Replica) updateBarriers() {
 
 func (r *Replica) startBarrier() {
 	b := r.reads.addBarrier(r.now.Monotonic + r.limits.GetMaxRequestTimeout())
-	b.timeoutBound = r.computeTimeoutBound(b.reads)
+	if b.timeoutBound = r.computeTimeoutBound(b.reads); b.timeoutBound != 0 {
+		b.sentAt, b.replierTime = r.now.Monotonic, order.MaxTimestamp
+	}
 	r.watchReads(b.reads, false)
 	r.reads.local.attachBarrier(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
@@ -145,6 +151,7 @@ func (r *Replica) countReply(b *barrier, site knowledge.Site, firstEpoch order.E
 	if b.isOpenAt(site, firstEpoch, progressReports) {
 		b.openers = b.openers.With(site)
 	}
+	r.correctTimeoutBound(b, site)
 	for index := range progressReports {
 		if named := findReplicationProgress(b.named, progressReports[index].epoch); named != nil {
 			named.mergeReplicationProgress(&progressReports[index])

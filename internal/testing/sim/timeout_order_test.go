@@ -90,6 +90,21 @@ func TestRule7ReadFollowsUnknownWriteThatIsInTransit(t *testing.T) {
 	}
 }
 
+// The reader's clock is behind, as after a freeze and before the next probe.
+func TestRule7ReadWhoseClockIsBehindFollowsUnknownWrite(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), preventSeals)
+	s.GetLink(0, 1).Delay, s.GetLink(0, 2).Delay = slowLinkDelay, slowLinkDelay
+	s.GetLink(1, 2).Delay, s.GetLink(2, 1).Delay = time.Millisecond, time.Millisecond
+	s.nodes[1].ClockSkew = -3 * shortTimeout
+	s.runFor(5 * time.Second)
+	write := s.requireOutcome(s.nodes[0].Submit(Command{Keys: []Key{0}, Timeout: shortTimeout}), replica.OutcomeUnknown)
+	read := s.nodes[1].Submit(Command{Keys: write.Keys, IsRead: true, Timeout: 3 * time.Second})
+	s.requireExecuted(read)
+	if s.requireConvergence(); !write.HasTakenEffect() || read.Lengths[0] != 1 {
+		t.Errorf("the read saw %d writes and HasTakenEffect is %t; expected 1 and true", read.Lengths[0], write.HasTakenEffect())
+	}
+}
+
 // The reader waits only for closes that are older by RetryLead than without early votes.
 func TestRule7ReadFollowsUnknownWriteUnderEarlyVotes(t *testing.T) {
 	plan := buildMajorityPlan(3)
