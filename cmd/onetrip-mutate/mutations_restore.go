@@ -66,7 +66,7 @@ var restoreMutations = []mutation{
 		"len(neededRelays) > 0 {", "false {",
 		"testing/nodesim.TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite"},
 	{"rule X24: a distant clock outlasts the hold", "backup/dataserver/cut.go",
-		"align := cut.AlignNearTimestamps", "align := cut.AlignTimestamps",
+		"cut.AlignPartners(positions, *partners)", "cut.AlignTimestamps(positions)",
 		"testing/nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer"},
 	{"rule X18: KEYS and DBSIZE read no cut", "node/backend.go",
 		"version.GetActive() >= 2", "version.GetActive() < 2",

@@ -22,6 +22,8 @@ const (
 // replyHolds is owned by the loop. The zero value is ready for use.
 type replyHolds struct {
 	holds map[PinID]*replyHold
+	// releasedID is that of the last released hold, whose request may arrive again through a relay.
+	releasedID PinID
 	// replies ascend by executedTimestamp.
 	replies []heldReply
 }
@@ -43,6 +45,9 @@ type heldReply struct {
 func (p *Partition) HoldReplies(ctx context.Context, id PinID, timestamp order.Timestamp) error {
 	return p.callOnLoop(ctx, func() error {
 		h := &p.replyHolds
+		if id == h.releasedID {
+			return nil
+		}
 		if len(h.holds) == 0 {
 			h.holds = map[PinID]*replyHold{}
 			p.replica.ResetExecutedTimestamp() // An earlier epoch may have had higher timestamps.
@@ -91,6 +96,7 @@ func (h *replyHolds) releaseHold(id PinID) {
 	}
 	hold.expiry.Stop()
 	delete(h.holds, id)
+	h.releasedID = id
 	for len(h.replies) > 0 && !h.activateHolds(h.replies[0].executedTimestamp) {
 		released := h.replies[0]
 		h.replies[0], h.replies = heldReply{}, h.replies[1:]

@@ -23,7 +23,7 @@ To keep that wait short, a first attempt raises no position by more than 400 ms.
 
 A site whose link to the coordinating node is cut still serves, through a relay, and withheld nothing.
 Beside each request for pins, the node now asks every replica for its connected peers. If one does not answer, but is connected to one that does, the cut is discarded.
-The next sends that replica its request and its release through that peer, with twice the lead. A site that is down has no peer, and costs nothing.
+The next sends every replica its request and its release directly and through each of its peers, with twice the lead. With one relay for each unreachable replica, a link that failed between the attempts was missed. A site that is down has no peer, and costs nothing.
 
 | Attempt | Why it was undone |
 | --- | --- |
@@ -31,21 +31,26 @@ The next sends that replica its request and its release through that peer, with 
 | Find the relays first | Every backup took a call longer, and a dial timeout longer while a site is down |
 | Repeat until no new relay is needed | By reasoning: under packet loss some call to one of 35 nodes is late in most attempts, so no backup would end |
 
-**Cost.** One more call to each node for each cut. With a cut link, a backup takes one more attempt, and replies wait in both.
+**Cost.** One more call to each node for each cut. With a cut link, a backup takes one more attempt, and replies wait in both. That attempt makes up to 84 more calls for each partition of seven sites.
+
+## A repeated cut
+
+After a split transaction, the next attempt gave a common timestamp to all partitions whose clocks were within 2 s. One that had no part in that transaction then reached it after the replies' timeout.
+Now only the partitions between which a transaction was split are aligned beyond 400 ms, and by at most 1 s. That transaction has stepped their clocks together.
+With `max_clock_error` it has not, so a backup needs a pause of the transactions between partitions whose clocks are over 1 s apart. Their suspended pieces refused such cuts before, in runs with 1.2 and 1.5 s.
 
 ## What remains
 
 | Case | Why |
 | --- | --- |
-| A partition's clock reaches the cut over 1 s after another's | The first attempt raises no position by over 400 ms, so that takes a repeated cut, or a site whose clock is behind its partition's. Slow execution alone does no harm, since a write gets its timestamp when it is issued. Replies would otherwise wait without a bound |
-| A link fails during the attempt with relays | See the third attempt above |
+| A site's clock reaches the cut over 1 s after another partition's | By reasoning, that takes a freeze, and a seal that commits its late write. Replies would otherwise wait without a bound |
 | Cluster version 1 | A node of 05be01f4 does not release the replies |
-| `restore --until` | Two unrelated writes exchange no message, so only the nodes' clocks can order them afterwards. Each write would have to wait for the clocks' uncertainty, or for every other partition |
+| `restore --until` | See below |
 
-**Tests.** `nodesim.TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` and `TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite`.
-The remaining cases have these expected failures, in the table's order. The first covers the repeated cut, and not a site whose clock is behind.
+No restore to a time can order unrelated writes without the clocks, unless writes wait for other partitions. Let all clocks of partition 1 be ahead by d, and let its messages to partition 0 take d longer than the others.
+One client writes A in partition 1, and another then writes B in partition 0, less than d later. In a second run, everything in partition 1 happens d later, its clocks are right, and the extra delay is in the other direction. B then precedes A.
+Every node has the same messages at the same clock readings, so both runs give the same files. A restore that has only one of the writes is wrong in one run.
+Under steady load each write has such a neighbor, so no time could be restored. The documents therefore define a write's time by the clocks of the nodes.
 
-- `TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites`
-- `TestBackupCutHasAPrefixOfWritesIfALinkFailsBetweenAttempts`
-- `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1`
-- `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`
+**Tests.** Those of `nodesim/backup_order_test.go`. The first remaining case has none.
+`TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` are expected to fail.

@@ -20,6 +20,9 @@ const maxClockGap = 2 * time.Second
 // maxNearGap exceeds the difference from which a transaction steps a partition's clock.
 const maxNearGap = 400 * time.Millisecond
 
+// maxPartnerGap is the time for which a replica withholds its replies (rule X24). A piece that waits longer is suspended anyway.
+const maxPartnerGap = time.Second
+
 // ErrInconsistent is wrapped by each error of CheckSnapshots. Snapshots at later positions may be consistent.
 var ErrInconsistent = errors.New("the snapshots are not a consistent cut")
 
@@ -67,6 +70,40 @@ func AlignTimestamps(positions Positions) Positions {
 // replies until it is reached (rule X24).
 func AlignNearTimestamps(positions Positions) Positions {
 	return alignGroups(positions, func(common, _, own order.Timestamp) bool { return common.Sub(own) > maxNearGap })
+}
+
+// Partners are two partitions that share a transaction.
+type Partners [2]slotmap.PartitionID
+
+// ListSplitPartners returns the partitions between which snapshots split a transaction.
+func ListSplitPartners(snapshots map[slotmap.PartitionID]Snapshot) (split []Partners) {
+	for id, snapshot := range snapshots {
+		for partner, required := range snapshot.RequiredPositions {
+			if other, hasSnapshot := snapshots[partner]; hasSnapshot && other.Position.IsBefore(required) {
+				split = append(split, Partners{id, partner})
+			}
+		}
+	}
+	return split
+}
+
+// AlignPartners is AlignNearTimestamps that also gives the groups of each element of partners a common timestamp, unless that
+// raises a position by over maxPartnerGap.
+func AlignPartners(positions Positions, partners []Partners) Positions {
+	aligned := AlignNearTimestamps(positions)
+	for _, pair := range partners {
+		first, second := aligned[pair[0]].Timestamp, aligned[pair[1]].Timestamp
+		common, merged, isNear := max(first, second), maps.Clone(aligned), true
+		for id, position := range aligned {
+			if position.Timestamp == min(first, second) {
+				merged[id], isNear = order.Position{Epoch: position.Epoch, Timestamp: common}, isNear && common.Sub(positions[id].Timestamp) <= maxPartnerGap
+			}
+		}
+		if isNear {
+			aligned = merged
+		}
+	}
+	return aligned
 }
 
 func alignGroups(positions Positions, startsGroup func(common, previous, own order.Timestamp) bool) Positions {

@@ -87,3 +87,21 @@ func TestPartitionsWithNearClocksShareATimestamp(t *testing.T) {
 		t.Errorf("the positions are %v, expected %v", actual, expected)
 	}
 }
+
+func TestOnlySplitPartnersShareATimestampBeyondTheNearGap(t *testing.T) {
+	buildPositions := func(milliseconds ...time.Duration) Positions {
+		positions := Positions{}
+		for id, count := range milliseconds {
+			positions[slotmap.PartitionID(id)] = order.Position{Epoch: 1, Timestamp: order.Timestamp(count * time.Millisecond)}
+		}
+		return positions
+	}
+	positions, snapshots := buildPositions(9000, 8500, 8400, 8050, 7500), map[slotmap.PartitionID]Snapshot{}
+	for id, position := range positions {
+		snapshots[id] = Snapshot{Position: position}
+	}
+	snapshots[0] = Snapshot{Position: positions[0], RequiredPositions: Positions{1: positions[0], 3: positions[3], 4: positions[0]}}
+	if actual, expected := AlignPartners(positions, ListSplitPartners(snapshots)), buildPositions(9000, 9000, 9000, 8050, 7500); !maps.Equal(actual, expected) {
+		t.Errorf("the positions are %v, expected %v", actual, expected)
+	}
+}

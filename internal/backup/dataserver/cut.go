@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,18 +38,17 @@ func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, er
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
 	var relays relayTable
-	for align := cut.AlignNearTimestamps; ; {
+	var partners []cut.Partners
+	for {
 		id := admin.CutID(rand.Uint64())
-		created, neededRelays, err := s.pinCut(ctx, id, align, relays)
+		created, neededRelays, err := s.pinCut(ctx, id, &partners, relays)
 		if err == nil && len(relays) == 0 && len(neededRelays) > 0 { // Further repetitions would starve a backup during packet loss.
 			err = errRelayNeeded
 		}
 		if s.releaseReplies(ctx, relays, admin.CutLease{ID: id, IsReleased: err != nil}); err == nil {
 			return created, nil
 		}
-		if errors.Is(err, cut.ErrInconsistent) {
-			align = cut.AlignTimestamps
-		} else if !errors.Is(err, errRelayNeeded) {
+		if !errors.Is(err, cut.ErrInconsistent) && !errors.Is(err, errRelayNeeded) {
 			return admin.PinnedCut{}, err
 		}
 		relays = neededRelays
@@ -69,8 +69,9 @@ func mapPartitions[Result any](ids []placement.PartitionID, query func(placement
 	})
 }
 
-// pinCut sends its requests through relays, and also returns the relays that were needed at that time.
-func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.Positions) cut.Positions, relays relayTable) (pinned admin.PinnedCut, _ relayTable, _ error) {
+// pinCut sends its requests through relays, and also returns the relays that were needed at that time. It aligns the positions
+// of partners, and appends the partitions whose transactions its snapshots split.
+func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, partners *[]cut.Partners, relays relayTable) (pinned admin.PinnedCut, _ relayTable, _ error) {
 	isRetired, ids := s.Views.GetMembership().IsRetired, s.Views.GetPlacement().GetPartitionIDs()
 	lead := s.Calls.GetDialTimeout()
 	if len(relays) > 0 {
@@ -84,14 +85,14 @@ func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, align func(cut.P
 	}
 	neededRelays := make(chan relayTable, 1)
 	go func() { neededRelays <- s.findRelays(ctx, ids) }()
-	positions, now := align(positions), s.Monitor.ReadInterval()
+	positions, now := cut.AlignPartners(positions, *partners), s.Monitor.ReadInterval()
 	snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
 		return s.pinAtReplicas(ctx, relays, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
 	})
 	if err != nil {
 		return pinned, nil, err
 	}
-	pinned.ID = cutID
+	pinned.ID, *partners = cutID, append(*partners, cut.ListSplitPartners(snapshots)...)
 	if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); now.Earliest != 0 {
 		pinned.Time = time.Unix(0, int64(now.Earliest.Add(now.UnixOffset+lead))).UTC()
 	}
@@ -131,23 +132,29 @@ func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (or
 // The other calls continue until the deadline of ctx.
 func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, request admin.CutSnapshot) (cut.Snapshot, error) {
 	targets := s.Views.ListReplicaNodes(request.Partition)
-	deadline, _ := ctx.Deadline()
-	outcomes := make(chan rpc.Outcome[cut.Snapshot], len(targets))
+	routes := relays.listRoutes(targets)
 	for _, target := range targets {
+		routes = append(routes, route{target, target})
+	}
+	deadline, _ := ctx.Deadline()
+	outcomes := make(chan rpc.Outcome[cut.Snapshot], len(routes))
+	for _, selected := range routes {
 		go func() {
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 			defer cancel()
-			snapshot, err := callWithRelay[cut.Snapshot](ctx, s, relays, target, methodRelayPin, methodPinSnapshot, request)
+			snapshot, err := callOverRoute[cut.Snapshot](ctx, s, selected, methodRelayPin, methodPinSnapshot, request)
 			outcomes <- rpc.Outcome[cut.Snapshot]{Result: snapshot, Err: err}
 		}()
 	}
 	failure := fmt.Errorf("%w: no replica of partition %d has a snapshot at %v", admin.ErrUnavailable, request.Partition, request.Position)
-	for range targets {
+	for range routes {
 		outcome := <-outcomes
 		if outcome.Err == nil {
 			return outcome.Result, nil
 		}
-		failure = fmt.Errorf("%w; %s", failure, outcome.Err.Error()) // A wrapped admin.ErrCutLost would end the client's retries.
+		if cause := outcome.Err.Error(); !strings.Contains(failure.Error(), cause) {
+			failure = fmt.Errorf("%w; %s", failure, cause) // A wrapped admin.ErrCutLost would end the client's retries.
+		}
 	}
 	return cut.Snapshot{}, failure
 }

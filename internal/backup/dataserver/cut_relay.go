@@ -14,7 +14,7 @@ import (
 )
 
 // A replica that this node cannot reach may still serve clients, so it must withhold its replies too (rule X24).
-// This file sends it the requests of a cut through one of its peers.
+// Once there is one, this file sends each replica the requests of a cut through all its peers, since further links may fail meanwhile.
 
 const (
 	methodListConnectedReplicas rpc.Method = "list-connected-replicas"
@@ -25,15 +25,16 @@ const (
 // errRelayNeeded rejects a cut whose request may have missed a replica that has a connected peer.
 var errRelayNeeded = errors.New("a replica is reachable only through another node")
 
-// relayTable maps the node of a replica that this node cannot reach to a node that can.
-type relayTable map[config.NodeID]config.NodeID
+// relayTable maps the node of each replica to the nodes that are connected to it, and have answered this one.
+type relayTable map[config.NodeID][]config.NodeID
 
 type relayedRequest[Arguments any] struct {
 	Node      string    `json:"node"`
 	Arguments Arguments `json:"arguments"`
 }
 
-// findRelays takes at most the dial timeout. It finds none under cluster version 1, in which no replica withholds replies.
+// findRelays returns nil unless a replica is reachable only through a relay. It takes at most the dial timeout,
+// and finds none under cluster version 1, in which no replica withholds replies.
 func (s *Server) findRelays(ctx context.Context, ids []placement.PartitionID) relayTable {
 	if version.GetActive() < 2 {
 		return nil
@@ -47,14 +48,17 @@ func (s *Server) findRelays(ctx context.Context, ids []placement.PartitionID) re
 	ctx, cancel := context.WithTimeout(ctx, s.Calls.GetDialTimeout())
 	defer cancel()
 	relays, outcomes := relayTable{}, rpc.CallNodes[[]string](ctx, s.Calls, nodes, methodListConnectedReplicas, struct{}{})
-	for index, target := range nodes {
-		if outcomes[index].Err == nil {
-			continue
-		}
+	isRelayNeeded := false
+	for targetIndex, target := range nodes {
 		name := s.Views.GetCluster().Nodes[target].Name
-		if relay := slices.IndexFunc(outcomes, func(outcome rpc.Outcome[[]string]) bool { return slices.Contains(outcome.Result, name) }); relay >= 0 {
-			relays[target] = nodes[relay]
+		for relayIndex, outcome := range outcomes {
+			if slices.Contains(outcome.Result, name) {
+				relays[target], isRelayNeeded = append(relays[target], nodes[relayIndex]), isRelayNeeded || outcomes[targetIndex].Err != nil
+			}
 		}
+	}
+	if !isRelayNeeded {
+		return nil
 	}
 	return relays
 }
@@ -79,22 +83,35 @@ func addRelayMethod[Arguments, Result any](calls *rpc.Endpoint, relayMethod, met
 	})
 }
 
-// callWithRelay calls method at target, through its element of relays if it has one.
-func callWithRelay[Result, Arguments any](ctx context.Context, s *Server, relays relayTable, target config.NodeID, relayMethod, method rpc.Method, arguments Arguments) (Result, error) {
-	if relay, isFound := relays[target]; isFound {
-		return rpc.CallNode[Result](ctx, s.Calls, relay, relayMethod, relayedRequest[Arguments]{s.Views.GetCluster().Nodes[target].Name, arguments})
+// route leads to target through relay, or directly if both are equal.
+type route struct{ target, relay config.NodeID }
+
+// listRoutes returns the routes to targets through their relays.
+func (t relayTable) listRoutes(targets []config.NodeID) (routes []route) {
+	for _, target := range targets {
+		for _, relay := range t[target] {
+			routes = append(routes, route{target, relay})
+		}
 	}
-	return rpc.CallNode[Result](ctx, s.Calls, target, method, arguments)
+	return routes
+}
+
+// callOverRoute calls method at the target of selected.
+func callOverRoute[Result, Arguments any](ctx context.Context, s *Server, selected route, relayMethod, method rpc.Method, arguments Arguments) (Result, error) {
+	if selected.relay != selected.target {
+		return rpc.CallNode[Result](ctx, s.Calls, selected.relay, relayMethod, relayedRequest[Arguments]{s.Views.GetCluster().Nodes[selected.target].Name, arguments})
+	}
+	return rpc.CallNode[Result](ctx, s.Calls, selected.target, method, arguments)
 }
 
 // releaseReplies sends lease to every node, in the background. A relayed replica that misses it releases its replies after a timeout.
 func (s *Server) releaseReplies(ctx context.Context, relays relayTable, lease admin.CutLease) {
 	go s.broadcastLease(ctx, lease)
-	for _, target := range slices.Sorted(maps.Keys(relays)) {
+	for _, relayed := range relays.listRoutes(slices.Sorted(maps.Keys(relays))) {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rpc.CallTimeout)
 			defer cancel()
-			_, _ = callWithRelay[struct{}](ctx, s, relays, target, methodRelayCutLease, methodUpdateCutLease, lease)
+			_, _ = callOverRoute[struct{}](ctx, s, relayed, methodRelayCutLease, methodUpdateCutLease, lease)
 		}()
 	}
 }

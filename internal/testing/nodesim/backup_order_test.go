@@ -75,7 +75,7 @@ func TestBackupCutHasAPrefixOfWritesAtAnUnreachableSite(t *testing.T) {
 	})
 }
 
-// The first attempt finds a relay only for site 1. The link to the client's site fails before the second.
+// The first attempt needs a relay only for site 1. The link to the client's site fails before the second.
 func TestBackupCutHasAPrefixOfWritesIfALinkFailsBetweenAttempts(t *testing.T) {
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
 		p.restartSecondPartition(380 * time.Millisecond)
@@ -87,12 +87,12 @@ func TestBackupCutHasAPrefixOfWritesIfALinkFailsBetweenAttempts(t *testing.T) {
 			time.AfterFunc(700*time.Millisecond, func() { p.setFirstSiteLinkCut(2, true) })
 			return readNewCut(ctx, m)
 		}
-		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readCutDuringLinkFailure, p.Sites[0][0], p.Sites[2][0]) })
+		testutil.RequireNoError(t, p.checkCutsHavePrefixes(readCutDuringLinkFailure, p.Sites[0][0], p.Sites[2][0]))
 	})
 }
 
-// A transaction steps the clock of partition 0 to that of partition 1. If it splits the first attempt, partition 2 reaches
-// the common timestamp of the second clockGap after them. That depends on the transaction's delay, so each cut has another.
+// A transaction steps the clock of partition 0 to that of partition 1. If it splits the first attempt, partition 2 would reach
+// a common timestamp of the second clockGap after them. That depends on the transaction's delay, so each cut has another.
 func TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites(t *testing.T) {
 	const clockGap = 1800 * time.Millisecond
 	runBootstrappedProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
@@ -111,7 +111,7 @@ func TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites(t *testing.T) {
 			p.waitForReply(m, "OK", "MSET", partitionTags[0], "sold", partitionTags[1], "sold", partitionTags[2], "sold") // This aligns the three clocks.
 			return values, err
 		}
-		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readCutDuringTransaction, p.Sites[0][0], p.Sites[0][0]) })
+		testutil.RequireNoError(t, p.checkCutsHavePrefixes(readCutDuringTransaction, p.Sites[0][0], p.Sites[0][0]))
 	})
 }
 
