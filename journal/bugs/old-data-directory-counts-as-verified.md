@@ -36,6 +36,7 @@ Where several nodes share a runtime directory, its restart then counts as a rebo
 
 **What remains.** 05be01f4 runs both on the other directory and after the return. No later code runs between those, so it could only leave no proof that 05be01f4 accepts.
 That would make every rollback a reboot, and change nothing for a node that has only run that release.
+By reading, the search also misses a run of 05be01f4 on an empty directory, whose incarnations are new. The vote of a node with replicas then keeps its proof.
 
 **Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`. `TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan` has the sequences of releases.
 `TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere` covers a node without any replica. `TestProofIsVoidIfEarlierReleaseRunsElsewhereAndReturns` is expected to fail.

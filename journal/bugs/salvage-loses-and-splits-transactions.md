@@ -53,7 +53,7 @@ A slot-wide or global proposal counts as sharing every key. Execution does not w
 **Cost.** Those replies wait for up to one `status_interval` or batching interval, the sync in flight and one more. While an input is unsynced, each executed proposal costs a map lookup for each key.
 Other replies do not wait. `TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` and `replica.TestRuleX25OnlyProposalsBehindAnUnsyncedPieceRequireItsInput` cover it.
 
-**Limits.** Cluster version 1 has no inputs in its log. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
+**Limits.** Cluster version 1 has no inputs in its log, so its window stays 8 s; `TestSalvageHasWriteBehindATransactionUnderClusterVersion1` is expected to fail. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
 
 ## A piece that is not yet suspended
 
