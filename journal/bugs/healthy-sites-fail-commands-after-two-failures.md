@@ -28,3 +28,14 @@ In the node simulator the short timeout expires 0.4 to 0.6 s after the pause, so
 **Fix.** An epoch with a split vote is sealed at once if a successor has dropped one of its voters. Nothing else can decide that proposal.
 
 **Test.** `replica.TestSplitVoteIsSealedAtOnceAfterItsFailedSiteIsDropped`. A search of 24 simulated pauses under transactions on hot keys did not hit the race.
+
+## A repeated read that ran out of time blamed the majority
+
+**Symptom.** With both fixes, the same 14 rounds had 6 such commands, all on one connection. While three nodes were down, a read-only script on hot keys took 2.7 s, and `MGET`s behind it got `-NOQUORUM` after 2.91 s.
+
+**Cause.** The router turns a late `-OVERLOADED` into `-NOQUORUM` if the request has waited for a route. It counted that wait from the command's arrival, so every later step of a read across partitions seemed to have one.
+A read that was too late for its repetition got `-NOQUORUM` too. The history fits the first, but does not prove it.
+
+**Fix.** The wait counts from the time at which the request joined its flow. Both cases get `-OVERLOADED`. The delay itself is the [backlog of row O4](carts-get-noquorum-with-a-majority.md#what-remains), and remains.
+
+**Test.** `router.TestRepeatedReadThatRunsOutOfTimeGetsOverloaded`.

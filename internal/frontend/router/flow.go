@@ -75,7 +75,7 @@ func (c *core) addRequest(session Session, t *task) *request {
 		c.flows[key] = f
 	}
 	created := c.freeRequests.takeItem()
-	created.task, created.wasThrottled = *t, f.awaitedLink != nil
+	created.task, created.wasThrottled, created.queueTime = *t, f.awaitedLink != nil, c.now
 	f.appendRequest(created)
 	f.countObserver(created, 1)
 	c.takeCredit(created)

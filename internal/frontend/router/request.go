@@ -65,6 +65,7 @@ type request struct {
 	state requestState
 	// number identifies the request while it is outstanding on a link.
 	number       requestNumber
+	queueTime    time.Duration // when it joined its flow, which for a step of a spanningRead is after submitTime
 	dispatchTime time.Duration // to its latest route
 	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
 
@@ -104,7 +105,7 @@ func (r *request) getRouteRefusal() Reply {
 // isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.
 // A wait for a slot move shows no lack of a route.
 func (c *core) isLateAfterWaiting(r *request) bool {
-	return r.dispatchTime > r.submitTime && (!r.wasHeld || r.wasReturned()) && r.isLateForDispatch(c.now)
+	return r.dispatchTime > r.queueTime && (!r.wasHeld || r.wasReturned()) && r.isLateForDispatch(c.now)
 }
 
 func getChargedBytes(operation *command.Operation) int {

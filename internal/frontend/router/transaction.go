@@ -159,6 +159,8 @@ func (c *core) dispatchTransaction(t *transaction) {
 		return c.getOwnSiteRoute(r.flow.key.partition)
 	}
 	switch {
+	case c.isTooLateToStart(&t.task) && hasSite && t.pieces[0].queueTime == c.now: // It has not waited for a route.
+		c.refusePieces(t, ReplyOverloaded)
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
 		c.refusePieces(t, ReplyNoQuorum)
 	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(getRoute(r)) }):
