@@ -68,7 +68,17 @@ No message changes, so it applies at once. With three copies on five busy cores,
 | Watch the chain again after a slot move | The new owner's watch can fail too while the rows arrive, so that needs a count of attempts |
 
 **Cost.** A write behind a long chain waits for up to three round trips: a preliminary read, the snapshot, and the merged read. A changed read behind a merged one waits for its reply.
+On long links that [can refuse the write](write-behind-long-chain-is-refused.md).
 
 **What it does not cover.** A pipeline that is held from its first reads on, or in which another command follows each write, still becomes a chain. So does one of writes, such as `MSET`s.
 
 **Tests.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` now requires 600 pairs. Those of `router/spanning_chain_test.go` cover the parts, with four mutations.
+
+## A stall that the fix caused
+
+**Fixed.** A model that reviewed the fix sent 20,000 pipelined `MGET a b` while another client wrote `a`. A `STALEGET` on another connection of that node took 0.87 to 2.23 s in five pipelines, against at most 0.08 s before the fix.
+Each changed read behind a merged one listed its whole chain, of up to 8,192 reads, under the router's lock.
+
+The search now ends at the first read that is known to be ordered with a merged one, and records that in the reads that it has visited. The slowest `STALEGET` then took 0.03 s, and the pipelines had no error.
+
+**Test.** `router.TestChangedReadsBehindAMergedReadAllocateLinearMemory`.

@@ -32,22 +32,33 @@ func (read *spanningRead) isWrite() bool { return read.operation.Kind == command
 
 // isLongChain reports whether repeating reads would extend a chain beyond maxChainLength.
 func (c *core) isLongChain(reads []*spanningRead) bool {
-	connected := listConnectedReads(reads, maxChainLength+1)
-	return len(connected) > maxChainLength || slices.ContainsFunc(connected, func(read *spanningRead) bool {
-		return read.isWrite() || read.members != nil || slices.ContainsFunc(read.parts, func(part command.Operation) bool {
+	length := 0
+	for read := range iterateConnectedReads(reads...) {
+		if length++; length > maxChainLength || read.isWrite() || read.members != nil || slices.ContainsFunc(read.parts, func(part command.Operation) bool {
 			f := c.flows[flowKey{read.session, part.Partition}]
 			return f != nil && f.hasObserver(&part) && f.observerCount >= maxChainLength
-		})
-	})
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // repeatChangedRead repeats read, whose watch has failed, and those that it is ordered with.
 func (c *core) repeatChangedRead(read *spanningRead) {
-	connected := listConnectedReads([]*spanningRead{read}, -1)
-	if index := slices.IndexFunc(connected, func(next *spanningRead) bool { return next.members != nil }); index >= 0 {
+	var connected []*spanningRead
+	for next := range iterateConnectedReads(read) {
 		// Starting that transaction again for each later read could starve its members.
-		connected[index].changedSuccessors = append(connected[index].changedSuccessors, read)
-	} else if len(connected) <= maxChainLength || !c.mergeReads(connected) {
+		if merged := next.connectedMerge; merged != nil && !merged.isFinished {
+			merged.changedSuccessors = append(merged.changedSuccessors, read)
+			for _, visited := range connected {
+				visited.connectedMerge = merged
+			}
+			return
+		}
+		connected = append(connected, next)
+	}
+	if len(connected) <= maxChainLength || !c.mergeReads(connected) {
 		c.repeatConnectedReads(read)
 	}
 }
@@ -65,6 +76,7 @@ func (c *core) mergeReads(connected []*spanningRead) bool {
 		return false
 	}
 	merged := &spanningRead{session: members[0].session, members: members}
+	merged.connectedMerge = merged
 	merged.task = *members[0].deriveTask(operation, func(reply Reply) {
 		c.deferredSteps = append(c.deferredSteps, func() { c.completeMergedRead(merged, reply) })
 	})

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -156,4 +157,23 @@ func TestReadBehindAHeldOperationExtendsAChain(t *testing.T) {
 	s.expectSent()
 	s.refuseAsMoved(0)
 	s.expectSent("0:a=1", "[0:ba]", "[1:d]")
+}
+
+// A search of the whole chain allocates in proportion to its length. One for each changed read would stall the router.
+func TestChangedReadsBehindAMergedReadAllocateLinearMemory(t *testing.T) {
+	const readCount, maxBytesPerRead = 2000, 4096
+	s := submitMergedChain(t)
+	firstWatch := len(s.sent)
+	s.submitLines(slices.Repeat([]string{"EXISTS b a"}, readCount)...)
+	s.expectSent(slices.Repeat([]string{"0:b?", "1:a?"}, readCount)...)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, watch := range slices.Backward(s.sent[firstWatch:]) {
+		watch.done(ReplyChanged)
+	}
+	s.expectSent()
+	runtime.ReadMemStats(&after)
+	if bytesPerRead := (after.TotalAlloc - before.TotalAlloc) / readCount; bytesPerRead > maxBytesPerRead {
+		t.Errorf("each changed read allocates %d bytes; expected at most %d", bytesPerRead, maxBytesPerRead)
+	}
 }

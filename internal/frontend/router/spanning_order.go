@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -114,7 +115,7 @@ func (c *core) completeRead(read *spanningRead, replies ...Reply) {
 // repeatConnectedReads starts read again, and with it each unfinished read that it is ordered with.
 func (c *core) repeatConnectedReads(read *spanningRead) {
 	var connected []*spanningRead
-	for _, next := range listConnectedReads([]*spanningRead{read}, -1) {
+	for _, next := range slices.Collect(iterateConnectedReads(read)) {
 		if c.finishRead(next); next.members == nil {
 			connected = append(connected, next)
 		}
@@ -130,22 +131,23 @@ func (c *core) repeatConnectedReads(read *spanningRead) {
 	}
 }
 
-// listConnectedReads returns the unfinished ones of reads, and those that they are ordered with. A negative maxCount is no limit.
-func listConnectedReads(reads []*spanningRead, maxCount int) (connected []*spanningRead) {
-	isListed := map[*spanningRead]bool{}
-	addReads := func(added []*spanningRead) {
-		for index := 0; index < len(added) && len(connected) != maxCount; index++ {
-			if read := added[index]; !read.isFinished && !isListed[read] {
-				connected, isListed[read] = append(connected, read), true
+// iterateConnectedReads yields the unfinished ones of reads, and those that they are ordered with, nearest first.
+// The caller must finish none of them meanwhile.
+func iterateConnectedReads(reads ...*spanningRead) iter.Seq[*spanningRead] {
+	return func(yield func(*spanningRead) bool) {
+		isVisited := map[*spanningRead]bool{}
+		for pending := [][]*spanningRead{reads}; len(pending) > 0; pending = pending[1:] {
+			for _, read := range pending[0] {
+				if read.isFinished || isVisited[read] {
+					continue
+				}
+				if !yield(read) {
+					return
+				}
+				isVisited[read], pending = true, append(pending, read.predecessors, read.successors)
 			}
 		}
 	}
-	addReads(reads)
-	for index := 0; index < len(connected); index++ {
-		addReads(connected[index].predecessors)
-		addReads(connected[index].successors)
-	}
-	return connected
 }
 
 // routeTaskAgain is routeTask for a task that later ones of its session may follow already. They would not be ordered with a
@@ -164,7 +166,7 @@ func (c *core) finishRead(read *spanningRead) {
 	for _, changed := range read.changedSuccessors {
 		c.deferredSteps = append(c.deferredSteps, func() { c.repeatChangedRead(changed) })
 	}
-	read.isFinished, read.predecessors, read.successors = true, nil, nil
+	read.isFinished, read.predecessors, read.successors, read.connectedMerge = true, nil, nil, nil
 	c.unregisterRead(read)
 }
 

@@ -29,8 +29,10 @@ type spanningRead struct {
 	predecessors, successors []*spanningRead
 	// members are the reads that this one merges. changedSuccessors are repeated once it is answered.
 	members, changedSuccessors []*spanningRead
-	replies                    []Reply
-	watch                      command.WatchID
+	// connectedMerge caches a merged read that this one is, or is ordered with. So no search for one visits a chain twice.
+	connectedMerge *spanningRead
+	replies        []Reply
+	watch          command.WatchID
 	// awaitedCount is the number of watches and preliminary reads without a successful reply.
 	awaitedCount                                             int
 	hasPreliminaryReads, hasSnapshot, hasChanged, isFinished bool
