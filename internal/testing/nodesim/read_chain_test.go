@@ -4,11 +4,14 @@ package nodesim
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -36,5 +39,32 @@ func TestPipelinedChainOfReadsAndWritesGetsNoError(t *testing.T) {
 		}
 		testutil.RequireNoError(t, checkChain(200))
 		testutil.RequireNoError(t, checkChain(600))
+	})
+}
+
+// See journal/bugs/write-behind-long-chain-is-refused.md.
+func TestWriteBehindALongChainOfReadsGetsNoErrorOnLongLinks(t *testing.T) {
+	runOnEquidistantSites(t, 600*time.Millisecond, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "a", "1", "b", "1")
+		time.Sleep(settlingDuration)
+		checkPipelines := func(readCount int) error {
+			var writing sync.WaitGroup
+			defer writing.Wait()
+			for index := range 200 {
+				writing.Go(func() {
+					time.Sleep(time.Duration(index) * 50 * time.Millisecond)
+					p.runCommand(p.Sites[1][0], "SET", "b", index)
+				})
+			}
+			commands := slices.Concat([][]any{{"MSET", "a", 1, "b", 1}}, slices.Repeat([][]any{{"MGET", "a", "b"}}, readCount), [][]any{{"SET", "a", 2}})
+			for range 5 {
+				if err := p.runRepeatedPipeline(1, commands...).checkCodes(len(commands), "OK"); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		testutil.RequireNoError(t, checkPipelines(10))
+		knownissue.ExpectIntermittentFailure(t, func() error { return checkPipelines(20) })
 	})
 }
