@@ -241,6 +241,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
 - [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
 - [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
+- [A pipelined cart is reordered at shard addresses](bugs/cart-is-reordered-at-shard-addresses.md)
+- [The seats of one cart got different deadlines](bugs/cart-seats-get-different-deadlines.md)
 - [Carts get -NOQUORUM although every partition has a majority](bugs/carts-get-noquorum-with-a-majority.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
 - [A pipeline of chained reads and writes is slow, or refused](bugs/chained-reads-are-refused.md)
@@ -267,6 +269,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A crash directly after a reply hid a lost write](bugs/crash-after-reply-hides-lost-write.md)
 - [A crash during the transfer of a log counted as a lost disk](bugs/crash-during-log-transfer.md)
 - [A crash lost audit records](bugs/crash-loses-audit-records.md)
+- [A script that replies `-CROSSSLOT` keeps its earlier writes](bugs/crossslot-script-keeps-writes.md)
 - [A cut had only the later of two unrelated writes](bugs/cut-has-later-of-unrelated-writes.md)
 - [One cut link blocked a reconfiguration](bugs/cut-link-blocks-reconfiguration.md)
 - [A resumed move chose a damaged copy of the log](bugs/damaged-log-copy-is-chosen.md)
@@ -316,6 +319,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [valkey-glide and node-redis lose the guard of a transaction](bugs/glide-and-node-redis-lose-guards.md)
 - [A library can separate a write from its guard, or send it twice](bugs/guard-on-another-connection.md)
 - [Headers grow with every epoch while a site is down](bugs/headers-grow-with-epochs.md)
+- [Healthy sites fail commands when two other sites fail](bugs/healthy-sites-fail-commands-after-two-failures.md)
 - [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
 - [A hold lasted two round trips too long, or took two to commit](bugs/hold-lasts-two-round-trips-too-long.md)
 - [Two clock faults that still end holds early](bugs/holds-end-early-after-clock-faults.md)
@@ -350,6 +354,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
 - [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
+- [`KEYS` omits live keys after a `WATCH` of an absent key](bugs/keys-omits-live-keys-after-watch.md)
 - [`KEYS` omitted a key that was renewed in time](bugs/keys-omits-renewed-key.md)
 - [A connection released its keys before it had sent the `-UNKNOWN`](bugs/keys-released-before-unknown-is-sent.md)
 - [`KEYS` listed half of a cart whose keys have one deadline](bugs/keys-shows-half-of-expired-cart.md)
@@ -379,6 +384,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A pipeline of writes on another node's long values was refused](bugs/long-values-of-another-node.md)
 - [A long value in an `MSET` slows a counter's later writes](bugs/long-write-slows-counter.md)
 - [The length of a Lua table with nil differed from Redis](bugs/lua-table-length.md)
+- [A malformed page of a collection restarts its node indefinitely](bugs/malformed-page-restarts-node.md)
 - [A mass expiry failed unrelated writes](bugs/mass-expiry-fails-writes.md)
 - [One rolled-back disk forked the membership](bugs/membership-forks.md)
 - [A transaction's message is overtaken](bugs/message-is-overtaken.md)
@@ -405,7 +411,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Three steps of an operator left a node unreachable](bugs/operator-steps-leave-wrong-addresses.md)
 - [Some reads of collections are refused at every call](bugs/ordinary-commands-are-always-refused.md)
 - [An outage looked healthy](bugs/outage-looks-healthy.md)
-- [A severe overload of the processors gives `-UNKNOWN` more often](bugs/overload-gives-more-unknown-outcomes.md)
+- [A severe overload of the processors gave `-UNKNOWN` more often](bugs/overload-gives-more-unknown-outcomes.md)
 - [Overwritten long values keep their disk space](bugs/overwritten-values-keep-disk-space.md)
 - [A backlog on a saturated detour got `-NOQUORUM`](bugs/paced-backlog-gets-noquorum.md)
 - [The page sweep prolonged the pause of a moving slot](bugs/page-sweep-prolongs-slot-pause.md)
@@ -425,7 +431,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The processor count ignored a resize](bugs/processor-count-ignores-resize.md)
 - [One delay or repaired clock stopped carts and local reads for hours](bugs/protocol-clocks-return-slowly.md)
 - [A slow reader that kept sending after `QUIT` lost replies](bugs/quit-resets-slow-reader.md)
-- [A read is refused for an unknown write that its connection never had](bugs/read-is-refused-without-unknown-write.md)
+- [A command is refused for an unknown write that its connection never had](bugs/read-is-refused-without-unknown-write.md)
 - [A read missed the predecessor of a write that had timed out](bugs/read-misses-predecessor-of-unknown-write.md)
 - [A read-only transaction across partitions is not local](bugs/read-only-transaction-is-not-local.md)
 - [A read-only user stored data through `WATCH`](bugs/read-only-user-stores-data.md)
@@ -593,6 +599,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Pipelined WATCHes had plain commands refused](bugs/watches-refuse-later-commands.md)
 - [A blocking read of many streams stalls its replica](bugs/wide-blocking-read-stalls-replica.md)
 - [The wider margin of rule 7 refuses retries on long, lossy links](bugs/wider-margin-refuses-retries.md)
+- [A write behind a long chain of reads is refused on long links](bugs/write-behind-long-chain-is-refused.md)
 - [A burst of writes restarts a snapshot transfer](bugs/write-burst-restarts-transfer.md)
 - [A restore to a time had a write that was sent after that time](bugs/write-is-dated-before-its-request.md)
 - [Writes overtook the steps that copy a collection's pages](bugs/writes-overtake-copied-pages.md)

@@ -45,3 +45,15 @@ The others are `redis-benchmark` at Tokyo: one connection with 4,000 `SET`s in f
 | Lua holds a second | 11,352, 11,320, 11,125 | 11,445, 10,654, 11,403 |
 
 At the limit, the p99 was higher in every run, and the throughput's ranges overlap. The cause was not traced. The last two loads are bounded by the round trip, so they do not show the processor time of trial runs.
+
+## From 51c30799 to 3e057a3d
+
+A transaction across partitions is now answered once its inputs are synced. The load is `--scale 0.1 --cart-share 0.1 --keys 200000` for 20 s, with two nodes a site. Three alternating runs each, without an error or a wrong answer.
+
+| Mean floors, or CPU | 51c30799 | 3e057a3d |
+| --- | --- | --- |
+| Granted carts | 1.19, 1.18, 1.18 | 1.20, 1.19, 1.20 |
+| Other writes | 1.11, 1.10, 1.10 | 1.11, 1.10, 1.11 |
+| CPU seconds per 1,000 writes | 0.564, 0.526, 0.524 | 0.524, 0.518, 0.527 |
+
+So a cart takes about 0.01 floors longer on that disk. These commits also have the deferral of writes behind long chains of reads, which this load does not trigger.
