@@ -27,3 +27,22 @@ func TestRepeatedReadThatRunsOutOfTimeGetsOverloaded(t *testing.T) {
 	s.expectSent()
 	s.expectReply("MGET a b", "-OVERLOADED")
 }
+
+// MSETNX is unanswered, so the read would need a preliminary read at the former owner of "a". Each request there is refused as moved.
+func TestSlotMoveBeforePreliminaryReadRefusesNoRead(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MSETNX d 1 {d}x 1", "EXISTS a d b")
+	s.expectSent("1:d{d}x=1", "0:b?", "1:ad?")
+	s.sent[2].done(replyOK)
+	s.mergeTable(moveKey("a", 0))
+	s.sent[1].done(replyOK)
+	s.runDeferredSteps()
+	for index := 0; index < len(s.submissions); index++ {
+		if next := s.submissions[index]; s.table.Supersedes(next.operation.Claims) {
+			next.done(NewMovedReply(s.table))
+		} else {
+			next.done(NewExecutedReply([]byte(":3\r\n")))
+		}
+	}
+	s.expectReply("EXISTS a d b", ":3")
+}

@@ -69,9 +69,13 @@ func (c *core) deriveAwaitedTask(read *spanningRead, operation command.Operation
 	})
 }
 
+// hasMovedPart reports whether a slot of read has moved since its watches were sent. No hold would await a request with those claims.
+func (c *core) hasMovedPart(read *spanningRead) bool {
+	return slices.ContainsFunc(read.parts, func(part command.Operation) bool { return c.table.Supersedes(part.Claims) })
+}
+
 func (c *core) startReadParts(read *spanningRead) {
-	// A slot may have moved while the watches started. No hold would await a part with those claims.
-	if slices.ContainsFunc(read.parts, func(part command.Operation) bool { return c.table.Supersedes(part.Claims) }) {
+	if c.hasMovedPart(read) {
 		c.failSpanningRead(read, ReplyChanged)
 		return
 	}

@@ -33,7 +33,7 @@ func (c *core) startSnapshots(pending []*spanningRead) {
 
 // startPreliminaryReads reports whether it has started any. It follows the watches, since a later write has usually repeated read by then.
 func (c *core) startPreliminaryReads(read *spanningRead) bool {
-	if read.hasPreliminaryReads {
+	if read.hasPreliminaryReads || c.hasMovedPart(read) { // startReadParts then repeats it.
 		return false
 	}
 	parts := c.listPreliminaryReads(read)
