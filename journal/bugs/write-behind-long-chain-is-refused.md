@@ -12,6 +12,9 @@ These are eight pipelines each, on real processes at three equidistant sites:
 | 240 ms | One of the two nodes of the client's site is down | 3 | 1.2 to 1.8 s | No refusal, 0.6 s |
 | 300 ms | The same | 3 | 1.5 to 2.2 s | Not run |
 
+Since 7f8b2557 the refusal is `-OVERLOADED`: 4 of 8 pipelines had one in each of the second and third cases. Pipelines with 10 `MGET`s had none in the third.
+On `ring7` with such a node down, three tested sites had none either, and took at most 0.93 s.
+
 **Cause.** The deferred write waits for a preliminary read, the snapshot and the merged read. At a site without its replica each of them takes two round trips, and the watch a further one.
 A write must start within 1.9 s, less the time for forwarding.
 
