@@ -16,6 +16,8 @@ var (
 	watchLosingLibraries = []string{"ioredis", "Glide"}
 	// keyPrefixLibraries prefix only the keys of the commands that Redis has.
 	keyPrefixLibraries = []string{"ioredis", "node-redis"}
+	// singleMasterLibraries are the misroutingLibraries that the fourth release also shows one master. The others may have its topology.
+	singleMasterLibraries = []string{"go-redis", "ioredis", "redis-py"}
 )
 
 // isOwnCommand reports whether Redis lacks the command, so that no library knows its keys.
@@ -43,7 +45,7 @@ func (c *connection) checkLibrary(spec *registry.Spec) error {
 // checkRouting returns an error for one of Onetrip's own commands outside MULTI, if the client may have several masters.
 // That depends on the site's members and not on its serving nodes, since the client's topology can have any age.
 func (c *connection) checkRouting(spec *registry.Spec) error {
-	if !c.isShard || !isOwnCommand(spec) || c.misroutesCommands() || !c.server.view.Load().hasSeveralNodes {
+	if !c.isShard || !isOwnCommand(spec) || slices.ContainsFunc(singleMasterLibraries, c.hasLibraryName) || !c.server.view.Load().hasSeveralNodes {
 		return nil
 	}
 	return fmt.Errorf("ERR %s was not run: a client library may send it to another shard_address than the other commands of its key, "+

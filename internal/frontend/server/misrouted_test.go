@@ -33,6 +33,7 @@ func TestShardAddressRefusesOwnCommandsInEveryTopology(t *testing.T) {
 				"MULTI => OK", "CHECK b EXISTS => QUEUED", "INCR b => QUEUED", "EXEC => [OK 3]")
 			plain.connectClient().runScript("ONCE plain INCR b => 4")
 			sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME go-redis => OK", "ONCE named INCR b => 5")
+			sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME GlideJS => OK", "ONCE glide INCR b"+refusal)
 		})
 	}
 }

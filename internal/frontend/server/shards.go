@@ -38,7 +38,7 @@ func (c *connection) getMasterSeed() uint64 {
 
 // misroutingLibraries pipeline their commands. Given several masters, each sends a transaction on several slots, and some also a
 // command such as ONCE, to another one than the other commands of its keys. See journal/bugs/cluster-client-reorders-once.md.
-var misroutingLibraries = []string{"go-redis", "ioredis", "redis-py", "node-redis", "Glide"}
+var misroutingLibraries = append([]string{"node-redis", "Glide"}, singleMasterLibraries...)
 
 // misroutesCommands reports whether the client's library is one of misroutingLibraries.
 func (c *connection) misroutesCommands() bool {
