@@ -15,13 +15,16 @@ import (
 
 // Results depend on these constants, so they are part of the log's format.
 const (
-	// sidekiqJobMarker is in the JSON of each job.
-	sidekiqJobMarker = `"jid":`
 	// maxReinsertionWorkBytes leaves a margin for the writes and the sweep between the two transactions.
 	maxReinsertionWorkBytes = maxCopiedBytes * 7 / 8
 	// reinsertionOverheadBytes is at least what each ZADD counts toward MaxRequestBytes beside its arguments.
 	reinsertionOverheadBytes = 32
 )
+
+// isSidekiqJob reports whether member has the three fields of every job. It is part of the log's format too.
+func isSidekiqJob(member []byte) bool {
+	return bytes.Contains(member, []byte(`"jid":`)) && bytes.Contains(member, []byte(`"class":`)) && bytes.Contains(member, []byte(`"args":`))
+}
 
 var errIrreversibleRemoval = registry.MarkLimit(errors.New(
 	"ERR transaction removes more Sidekiq jobs of one score than one transaction can add again; it had no effect. Remove the job with ZREM, as its delete method does"))
@@ -64,7 +67,7 @@ func parseSidekiqJobs(reply *registry.Reply) (jobs [][]byte) {
 	}
 	for range header.ElementCount {
 		var member resp.Token
-		if member, rest, err = resp.CutToken(rest); err != nil || !bytes.Contains(member.Text, []byte(sidekiqJobMarker)) {
+		if member, rest, err = resp.CutToken(rest); err != nil || !isSidekiqJob(member.Text) {
 			return nil
 		}
 		jobs = append(jobs, member.Text)

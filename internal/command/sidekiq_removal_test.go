@@ -81,3 +81,14 @@ func TestRemovalOfOneScoreIsRefusedOnlyForSidekiqAfterTheFinalization(t *testing
 		d.runScript("ZCARD schedule => :0")
 	}
 }
+
+func TestRemovalOfOtherMembersWithTheFieldJidIsNotRefused(t *testing.T) {
+	d := newDatabase(t)
+	for index := range 3850 {
+		member := fmt.Appendf(nil, `{"jid":"%024x@example.org","body":"%s"}`, index, strings.Repeat("x", 1020))
+		d.runCommand([][]byte{[]byte("ZADD"), []byte("schedule"), []byte(sidekiqScore), member})
+	}
+	d.runScript("ZCARD schedule => :3850")
+	d.runTransaction(splitTransaction(sidekiq6Removal))
+	d.runScript("ZCARD schedule => :0")
+}

@@ -31,10 +31,11 @@ Charging each page once would leave the repeated scans of other commands unbound
 Higher limits only moved the loss. The removal of a range takes logarithmic time, while each `ZADD` writes a random page of the member index. So the first transaction admitted sets that the second could not restore.
 The second also has about 50 bytes more for each job than the first one's reply, and both have 4 MiB.
 
-**Fix,** under cluster version 2. A transaction that only reads and removes the members of one score, all of which contain `"jid":`, first runs both of Sidekiq's transactions without effect.
+**Fix,** under cluster version 2. A transaction that only reads and removes the members of one score, all of which have the fields `jid`, `class` and `args`, first runs both of Sidekiq's transactions without effect.
 It is refused unless the second fits a request and seven eighths of the work limit. The error names `ZREM`. A priority queue with other members keeps working at any size.
 
 The first attempt charged the pages of the removal as buffered. It admitted 13,007 jobs beside 300 others, which the real second transaction then refused. They are now charged as stored.
+The first version looked only for `jid`. A model that reviewed it found that it refused, at each attempt, a program that drains 20,000 chat messages with a field of that name.
 
 | Other jobs in the set | Jobs admitted, of 95 bytes | Of 195 | Of 495 |
 | --- | --- | --- | --- |
@@ -47,7 +48,7 @@ A bisection found these to within 60. At each, the second transaction passed bef
 **Cost.** That removal reads its range twice, and does the work of the second transaction. The margin refuses some removals whose jobs would just have fitted.
 As with Redis, Sidekiq still loses those jobs if its second transaction fails for another reason, such as an outage.
 
-**Tests.** `TestSidekiqLosesNoJobWhenItMovesOne` and `TestRemovalOfOneScoreIsRefusedOnlyForSidekiqAfterTheFinalization`.
+**Tests.** `TestSidekiqLosesNoJobWhenItMovesOne`, `TestRemovalOfOtherMembersWithTheFieldJidIsNotRefused` and `TestRemovalOfOneScoreIsRefusedOnlyForSidekiqAfterTheFinalization`.
 
 ## No limit admits every backlog
 

@@ -67,7 +67,7 @@ func buildState() *commandtest.State {
 		"SADD {k}longset $value", "ZADD {k}longsorted 1 $value", "XADD {k}longstream 1 f "+longWords["$value"][100:], "XGROUP CREATE {k}longstream g 0",
 		"XGROUP CREATE {k}stream g 0 MKSTREAM", "XGROUP CREATE {k}groups g 0 MKSTREAM")
 	for first := 1; first < memberCount; first += repeatCount {
-		runTemplates(first, "RPUSH {k}list |#|", "HSET {k}hash |# #|", "SADD {k}set |#|", "ZADD {k}sorted |# #|", `ZADD {k}jobs |1 {"jid":#}|`)
+		runTemplates(first, "RPUSH {k}list |#|", "HSET {k}hash |# #|", "SADD {k}set |#|", "ZADD {k}sorted |# #|", `ZADD {k}jobs |1 {"jid":#,"class":0,"args":0}|`)
 	}
 	for index := 1; index <= memberCount; index++ {
 		if runTemplates(index, "XADD {k}stream # f v"); index <= repeatCount {
