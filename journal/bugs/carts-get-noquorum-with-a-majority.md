@@ -56,11 +56,34 @@ The node simulator shows the script's errors with nine nodes that each lose 60 t
 
 So these runs do not show that 8006f5c9 added `-UNKNOWN`: the schedule changes the count more than the commit does. Its mechanism was real, and fix 7 removes it.
 
+## The third set of fixes
+
+11. **A committed write got `-UNKNOWN` 0.5 s before its client's deadline,** at the replica's timeout of 2.5 s. Every traced unknown write was committed, and only waited for its turn.
+    It now waits until the client's deadline, and gets no further attempt. A seal starts as before. The cost is that such an `-UNKNOWN` comes 0.5 s later, as the manual already said.
+    Test: `TestCommittedPiecesWaitUntilTheClientsDeadline`.
+12. **A read that timed out behind other connections' pieces got `-NOQUORUM`.** It gets `-OVERLOADED`. Test: `TestReadsBehindABacklogOfTransactionsAreOnlyRefused`.
+
+The table has `TestOverloadWithATenthOfCartsIsOnlyRefused`, with one run of each seed. Neither of the two attempts was kept.
+
+| Code | Seeds with `-UNKNOWN`, of 1 to 6 | `-UNKNOWN` | Writes, thousands |
+| --- | --- | --- | --- |
+| Before | 5 | 86 | 228 |
+| Attempt A | 5 | 55 | 237 |
+| Attempt B | 4 | 44 | 176 |
+| Both attempts | 2 | 36 | 183 |
+| Fix 11 | 0 | 0 | Similar to before |
+
+Fix 11 also had none in seeds 7 and 8, but 30 and 257 in two of seeds 9 to 12, which were not run before it.
+
+- Attempt A measured the interval between two queued pieces of a key, and withheld an offer while twice the predicted wait exceeded the remaining time. At the onset nothing has executed, so there is no measurement yet.
+  Later unknown writes were mostly retries with under a second left, behind short queues.
+- Attempt B refused those retries, by the rule for slow links, for 2.5 s after each refusal of a piece. That cost a quarter of the writes, and left the onset.
+
 ## What remains
 
-- A replica notices a backlog only a round trip and 200 ms after the rate rises. If the carts that it has admitted by then need over 2.5 s, the last get `-UNKNOWN`, and so do some writes that follow at once.
+- A replica notices a backlog only a round trip and 200 ms after the rate rises. If the carts that it has admitted by then need over 3 s, the last get `-UNKNOWN`, and so do some writes that follow at once.
   Later commands of those connections on the same keys get `-NOQUORUM`. That takes exchanges of about 5 ms and more.
-  Expected to fail: `TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused` and `TestOverloadWithATenthOfCartsIsOnlyRefused`, which had 0 to 46 `-UNKNOWN` in four seeds.
+  Expected to fail: `TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused` and `TestOverloadWithATenthOfCartsIsOnlyRefused`.
   A window from the measured delay of offers was considered and not built. That delay was under 3 ms where a queue advanced every 4 to 8 ms, and one pause would refuse pipelines that succeed today.
 - `carts_give_noquorum_without_fault` still fails. Three runs on four cores of a busy machine ended with 1 `-UNKNOWN` at 12,000 writes/s, 1,580 at 16,000 and 5,118 at 20,000, and at most 688 `-NOQUORUM`.
   A trace of one shows a cycle: a drained queue admits every cart for 0.8 s, and those 210 then execute at 80 a second. Stalls had raised the round, and so the limit, from 200 to 330 ms.

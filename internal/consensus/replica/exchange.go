@@ -63,14 +63,14 @@ func (r *Replica) arePartnersExecuting(partitions []slotmap.PartitionID, since t
 	})
 }
 
-// isQueuedBehindPieces reports whether q has waited for its partners or its predecessors while pieces executed.
+// isQueuedBehindPieces reports whether q has waited for its partners, its predecessors or the queues of its keys while pieces executed.
 func (r *Replica) isQueuedBehindPieces(q *request) bool {
 	if q.Transaction != nil {
 		return r.arePartnersExecuting(q.Transaction.Partitions, q.arrivalTime)
 	}
 	for _, p := range r.transactions.exchange.partners {
 		if p.hasInputSince(q.arrivalTime) {
-			return len(q.predecessors) > 0
+			return len(q.predecessors) > 0 || !q.isCollection && r.hasKeyBacklog(r.listAwaitedKeys(q), 0) && !r.isRefusedForPartner(&q.Request)
 		}
 	}
 	return false

@@ -345,8 +345,14 @@ func (r *Replica) expireRequests() {
 		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q) || q.hasAwaitedClaim) && r.links.hasQuorum() {
 			outcome = OutcomeOverloaded
 		}
-		q.deliverResult(outcome, nil)
-		r.convertToProposal(q) // assignRequests finishes it.
+		if outcome == OutcomeUnknown && q.attempt.state != stateUndecided && q.deadline < q.Deadline {
+			// A committed write only waits for its turn, so it gets all of its client's time. deadlineTimestamp allows no further attempt.
+			q.deadline = q.Deadline
+			r.requests.addTimeout(q)
+		} else {
+			q.deliverResult(outcome, nil)
+			r.convertToProposal(q) // assignRequests finishes it.
+		}
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.epochs.getLatest()

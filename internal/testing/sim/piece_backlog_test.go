@@ -16,6 +16,13 @@ import (
 // submits writes of the key. The results are those of the first partition.
 func runPieceBacklog(t *testing.T, pieceCount int, exchangeDelay time.Duration) (pieces, writes []*Operation) {
 	t.Helper()
+	write := Command{Keys: []Key{0}}
+	return runCommandsBehindPieces(t, pieceCount, exchangeDelay, write, write)
+}
+
+// runCommandsBehindPieces is runPieceBacklog with the given piece, and laterCommand in place of each write.
+func runCommandsBehindPieces(t *testing.T, pieceCount int, exchangeDelay time.Duration, piece, laterCommand Command) (pieces, laterOperations []*Operation) {
+	t.Helper()
 	const negotiationDuration, writeStart, writeInterval = 20 * time.Millisecond, 700 * time.Millisecond, 10 * time.Millisecond
 	p := NewPartitions(Options{RoundTrips: GetRingRoundTrips(loadSiteCount), Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: 1}, 2)
 	for _, c := range p.Clusters {
@@ -24,18 +31,18 @@ func runPieceBacklog(t *testing.T, pieceCount int, exchangeDelay time.Duration) 
 	first := p.Clusters[0]
 	testutil.RequireNoError(t, first.RunFor(time.Second))
 	for range pieceCount {
-		pieces = append(pieces, p.Submit(0, 1, map[slotmap.PartitionID]Command{0: {Keys: []Key{0}}, 1: {Keys: []Key{0}}})[0])
+		pieces = append(pieces, p.Submit(0, 1, map[slotmap.PartitionID]Command{0: piece, 1: piece})[0])
 	}
 	testutil.RequireNoError(t, first.RunFor(negotiationDuration))
 	p.SiteLink = Link{Delay: exchangeDelay}
 	testutil.RequireNoError(t, first.RunFor(writeStart))
 	for elapsed := writeStart; elapsed < 5*time.Second; elapsed += writeInterval {
-		writes = append(writes, first.GetNode(1).Submit(Command{Keys: []Key{0}}))
+		laterOperations = append(laterOperations, first.GetNode(1).Submit(laterCommand))
 		testutil.RequireNoError(t, first.RunFor(writeInterval))
 	}
 	testutil.RequireNoError(t, first.RunFor(5*time.Second))
 	testutil.RequireNoError(t, p.CheckConvergence())
-	return pieces, writes
+	return pieces, laterOperations
 }
 
 func checkExecutedOrOverloaded(operations []*Operation) error {
@@ -66,4 +73,18 @@ func TestBurstOfTransactionsOnSlowExchangesIsOnlyRefused(t *testing.T) {
 	t.Parallel()
 	pieces, _ := runPieceBacklog(t, 100, 40*time.Millisecond)
 	knownissue.ExpectFailure(t, func() error { return checkExecutedOrOverloaded(pieces) })
+}
+
+// The last pieces execute after the replica's request timeout of 2.5 s.
+func TestCommittedPiecesWaitUntilTheClientsDeadline(t *testing.T) {
+	t.Parallel()
+	write := Command{Keys: []Key{0}, Timeout: 3 * time.Second}
+	pieces, _ := runCommandsBehindPieces(t, 65, 40*time.Millisecond, write, write)
+	testutil.RequireNoError(t, checkExecutedOrOverloaded(pieces))
+}
+
+func TestReadsBehindABacklogOfTransactionsAreOnlyRefused(t *testing.T) {
+	t.Parallel()
+	_, reads := runCommandsBehindPieces(t, 100, 40*time.Millisecond, Command{Keys: []Key{0}}, Command{Keys: []Key{0}, IsRead: true})
+	testutil.RequireNoError(t, checkExecutedOrOverloaded(reads))
 }
