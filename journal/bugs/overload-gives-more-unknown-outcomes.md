@@ -17,6 +17,9 @@ The rule held all writes in 2 of 6,678 samples, taken each 100 ms after the firs
 3. **The router timed out writes that its replica had refused.** Its tick ignored the queue of local replies. In one run admission refused 18,900 writes at once, and 18,120 got `-UNKNOWN` 2 s later.
    Other runs showed that queue 0.8 s behind. A tick that may time out a local request now delivers the queue first. This cause had the largest counts, and is older than 6a67d0c6.
 
+A committed write also [waits until its client's deadline](carts-get-noquorum-with-a-majority.md#the-third-set-of-fixes) now. With all four changes the script passed 6 of 6 runs on four cores, against 3 of 4 before.
+With the generator on the nodes' cores it had failed 6 of 6; with fixes 1 and 2 it failed 1 of 8, with 254 `-UNKNOWN`. The machine was shared, and its load varied.
+
 **Cost.** The reply fiber takes its queue under the router's lock. After a pause, a retry can wait until its replica has caught up.
 
 **Tests.** `replica.TestLateFlushProposesTheWholeSendBudget`, `replica.TestWriteStartsOnlyOnceTheProcessorBacklogLeavesTime` and `router.TestQueuedRefusalIsNotReplacedByUnknownAtTheDeadline`.
