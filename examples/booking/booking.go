@@ -45,7 +45,8 @@ type Show struct {
 
 // Hold identifies one attempt to hold seats. Any site can extend, confirm, release or resolve it.
 type Hold struct {
-	// ID is the hold's idempotency token.
+	// ID is the hold's idempotency token. For a user with key patterns, ResolveHold needs one that matches
+	// them: prefix it before PlaceHold, for example with "{s7}:".
 	ID        string
 	Customer  string
 	Seats     []int

@@ -150,13 +150,16 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if err != nil {
 		return Operation{}, err
 	}
-	if parsed.Opcode == registry.OpcodeResolve {
-		if err := options.Permissions.checkResolvedToken(token.Name); err != nil {
-			return Operation{}, err
-		}
-	}
 	if useChannelAsKey(&parsed); !hasToken && isScriptCommand(spec) {
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options)
+	}
+	if hasToken {
+		if err = options.Permissions.checkTokenRulesKnown(); err == nil && parsed.Opcode == registry.OpcodeResolve {
+			err = options.Permissions.checkResolvedToken(token.Name)
+		}
+		if err != nil {
+			return Operation{}, err
+		}
 	}
 	instructions := acquireInstructions(&parsed)
 	defer releaseInstructions(instructions)

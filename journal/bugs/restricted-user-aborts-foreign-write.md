@@ -47,6 +47,13 @@ and a user can abort only within the names that the operator has given it. Write
 
 **Cost.** Before `upgrade finalize`, such a program must prefix its tokens, or its user needs a pattern for them. Otherwise it can still settle a write by retrying it.
 
+## A node that has yet to join
+
+**Found by** a model that tested the fix. A node without a membership has the lowest cluster version, and holds its clients' commands until it joins. A `RESOLVE` that was sent to a new node
+just before `reconfigure` added it therefore aborted any token in a cluster of version 2, and a write recorded its token without a scope. That showed in 3 of 3 runs.
+
+**Fix.** Such a node refuses a restricted user's commands with a token, by `-NOQUORUM`. **Cost.** They no longer wait for the join. The test is `TestNodeWithoutMembershipRefusesTokensOfRestrictedUser`.
+
 ## Tests
 
 `token_isolation_test.go`, with `TestRestrictedUserCannotAbortWriteOfOtherKeys` for the abort. The users of the other tests have a pattern for their token.

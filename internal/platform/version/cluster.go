@@ -33,9 +33,12 @@ var activated atomic.Uint32
 // between nodes while a finalization spreads, so the execution of a proposal must not depend on it.
 func GetActive() formats.Cluster { return max(formats.Cluster(activated.Load()), formats.MinCluster) }
 
+// IsActiveKnown reports whether GetActive has the cluster version of a membership. Until then it has formats.MinCluster.
+func IsActiveKnown() bool { return activated.Load() != 0 }
+
 // Activate raises the result of GetActive to the cluster version of a stored membership.
 func Activate(stored formats.Cluster) {
-	if stored > GetActive() {
+	if uint32(stored) > activated.Load() {
 		activated.Store(uint32(stored))
 	}
 }
