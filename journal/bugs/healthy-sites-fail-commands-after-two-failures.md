@@ -39,3 +39,8 @@ A read that was too late for its repetition got `-NOQUORUM` too. The history fit
 **Fix.** The wait counts from the time at which the request joined its flow. Both cases get `-OVERLOADED`. The delay itself is the [backlog of row O4](carts-get-noquorum-with-a-majority.md#what-remains), and remains.
 
 **Test.** `router.TestRepeatedReadThatRunsOutOfTimeGetsOverloaded`.
+
+## What remains
+
+The checker's default schedule passed at 1895d4e0. At 7bef6b06 its run with local reads had one violation. A transaction in Milan got `-NOQUORUM` after 1.8 s, while a node in Ireland was paused and slots were moving.
+The checker's timers were up to 132 ms late in that round, on four cores. That refusal is not traced, and has no test.
