@@ -63,7 +63,7 @@ var expiryMutations = []mutation{
 		"x.program.timeBounds; !x.program.isTimeBounded", "x.program.timeBounds; true",
 		"command.TestOpenIntervalExpiresNothingEarly"},
 	{"rule T4: a proposal does not wait for the upper end", "command/time_bounds.go",
-		"now.Latest == 0 && NeedsLatest(payload)", "false",
+		"NeedsLatest(payload) || isComparedPiece(payload)", "isComparedPiece(payload)",
 		"command.TestOnlyCommandsThatNeedTheUpperEndWaitForIt"},
 	{"rule T4: an attempt starts without time bounds", "consensus/replica/request.go",
 		"r.addTimeBounds(q, s)\n\tif !ok {", "r.addTimeBounds(q, s)\n\tif !ok && false {",

@@ -31,6 +31,9 @@ func (e *entry) MoveTo(key registry.Key) error {
 		if len(e.Refunds) > 0 {
 			return errRefundsInOtherSlot
 		}
+		if x := e.executor; x.now.isConflicting && e.Deadline != 0 { // Rule S10. The program then has no effect.
+			x.hasUnknownTime = true
+		}
 		if e.Type != rowformat.TypeString {
 			var err error
 			if tracked, err = e.executor.copyCollection(e, destination); err != nil {

@@ -206,6 +206,9 @@ func (x *executor) copyReply() []byte {
 		return registry.EncodeError(fmt.Errorf("ERR %w", x.failure))
 	}
 	if x.isRefusedForUnknownTime() {
+		if x.now.isConflicting {
+			return []byte(replyConflictingTimes)
+		}
 		if x.now.hasPendingStep {
 			return []byte(replyPendingStep)
 		}

@@ -1,11 +1,14 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // replyConflictingTimes answers a transaction that would store a time which is wrong in one of its partitions.
@@ -24,28 +27,32 @@ func (r *pieceRun) selectTimeBounds(encodedTimeBounds ...[]byte) {
 		r.version = max(r.version, encoded[0]>>4)
 	}
 	if formats.Payload.FindClusterVersion(r.version) >= 2 {
-		for index := range intervals {
-			r.timeBounds.coverInterval(&intervals[index])
-		}
+		r.timeBounds.coverIntervals(intervals)
 	}
 }
 
 func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }
 
-// coverInterval widens i so that nothing expires early in the partition of other, whose cluster time may differ (rule S10).
-// Of an open interval, only the end that proves a difference counts.
-func (i *interval) coverInterval(other *interval) {
-	var gap order.Milliseconds
+// coverIntervals widens i so that nothing expires early in any participant, whose cluster times may differ (rule S10).
+// The upper end of an open interval counts only as proof of a difference.
+func (i *interval) coverIntervals(intervals []interval) {
+	var maxEarliest order.Milliseconds
+	for _, other := range intervals {
+		maxEarliest, i.earliest = max(maxEarliest, other.earliest), min(i.earliest, other.earliest)
+		if other.isClosed() {
+			i.latest = max(i.latest, other.latest)
+		}
+	}
 	if i.latest != 0 {
-		gap, i.latest = other.earliest-i.latest, max(i.latest, other.earliest)
+		i.latest = max(i.latest, maxEarliest)
 	}
-	if other.latest != 0 {
-		gap, i.earliest = max(gap, i.earliest-other.latest), min(i.earliest, other.latest)
-	}
-	if other.isClosed() {
-		i.earliest, i.latest = min(i.earliest, other.earliest), max(i.latest, other.latest)
-	}
-	if gap > maxReportedTimeError {
+	if slices.ContainsFunc(intervals, func(other interval) bool { return other.latest != 0 && maxEarliest-other.latest > maxReportedTimeError }) {
 		i.isConflicting, i.hasPendingStep = true, true
 	}
+}
+
+// isComparedPiece reports whether payload is a piece whose upper end coverIntervals needs, to detect that a partner's time is ahead.
+func isComparedPiece(payload []byte) bool {
+	_, isPiece := decodePiece(payload)
+	return isPiece && version.GetActive() >= 2
 }

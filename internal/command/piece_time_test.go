@@ -1,12 +1,16 @@
 package command_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -58,4 +62,49 @@ func TestFirstClusterVersionUsesFirstIntervalOfPieces(t *testing.T) {
 	d.version = 8
 	d.runWithPartnerLead("MSETEX 2 a 1 b 1 EX 15", 20*time.Second)
 	d.runScript("TTL a => :15")
+}
+
+// The key b is in the first partition, whose interval is a minute wide.
+func TestLaterPartnerEndsNoHoldInOpenInterval(t *testing.T) {
+	d := newPartitionedDatabase(t, 3)
+	d.runScript("SET b held EX 5")
+	operation := compileLine(t, "MSETNX a 1 b 1")
+	d.above = time.Minute
+	pieces := d.buildPieces(operation)
+	d.now, d.above = d.now.Add(2*time.Hour), 0
+	if reply := d.exchangeInputs([]command.Operation{pieces[0], d.buildPieces(operation)[1]})[0].Reply; string(reply) != ":0\r\n" {
+		t.Errorf("MSETNX replied %q; expected 0", reply)
+	}
+}
+
+func TestPieceWaitsForUpperEnd(t *testing.T) {
+	for clusterVersion, expected := range map[formats.Cluster]bool{1: true, 2: false} {
+		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
+			testutil.SetClusterVersion(t, clusterVersion)
+			operation := compileLine(t, "MSETNX a 1 b 1")
+			groups, err := command.GroupKeysBySlot(operation.Payload)
+			testutil.RequireNoError(t, err)
+			pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1}))
+			command.ConvertToPieces(pieces, &operation, 1)
+			if _, ok := command.AddTimeBounds(order.Interval{Earliest: startTime}, pieces[0].Payload); ok != expected {
+				t.Errorf("AddTimeBounds without an upper end returned %t; expected %t", ok, expected)
+			}
+		})
+	}
+}
+
+func TestRenameMovesNoDeadlineBetweenConflictingTimes(t *testing.T) {
+	for _, lead := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		d := newPartitionedDatabase(t, 3)
+		d.runScript("SET b held EX 600")
+		for _, line := range []string{"RENAME b a", "RENAMENX b a"} {
+			if reply := d.runWithPartnerLead(line, lead); !strings.HasPrefix(reply, "-NOQUORUM the partitions") {
+				t.Errorf("%s with lead %v replied %q; expected the refusal for conflicting times", line, lead, reply)
+			}
+		}
+		d.runScript("TTL b => :600 \n EXISTS a => :0 \n PERSIST b => :1")
+		if reply := d.runWithPartnerLead("RENAME b a", lead); reply != "+OK\r\n" {
+			t.Errorf("RENAME without a deadline and with lead %v replied %q; expected OK", lead, reply)
+		}
+	}
 }

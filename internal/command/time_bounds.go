@@ -100,7 +100,7 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 // ok is false if the payload needs now.Latest and that is unknown.
 func AddTimeBounds(now order.Interval, payload []byte) (timeBounded []byte, ok bool) {
 	const maxTimeBoundsBytes = 40
-	if now.Latest == 0 && NeedsLatest(payload) {
+	if now.Latest == 0 && (NeedsLatest(payload) || isComparedPiece(payload)) {
 		return nil, false
 	}
 	timeBounds, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxTimeBoundsBytes+len(payload)))

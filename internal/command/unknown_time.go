@@ -15,7 +15,7 @@ const replyUnknownTime = "-NOQUORUM no majority of sites has agreed on the time 
 
 // IsUnknownTimeReply reports whether reply has the text of that refusal.
 func IsUnknownTimeReply(reply []byte) bool {
-	return string(reply) == replyUnknownTime || string(reply) == replyPendingStep
+	return string(reply) == replyUnknownTime || string(reply) == replyPendingStep || string(reply) == replyConflictingTimes
 }
 
 // isRefusedForUnknownTime reports whether the program must have no effect, because its reply could be wrong (rule T14).

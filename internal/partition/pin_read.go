@@ -10,7 +10,8 @@ import (
 )
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
-// It omits the keys that had expired at expiryTime, or that tombstone expires. A reply with keys has passed command.AddExpiryBounds.
+// It omits the keys that had expired at expiryTime, or that tombstone expires unless it is beyond the upper end.
+// A reply with keys has passed command.AddExpiryBounds.
 func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, tombstone order.Milliseconds, payload []byte) router.Reply {
 	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
 		return router.ReplyRestoring
@@ -22,8 +23,11 @@ func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime ord
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
 	var now order.Interval
-	if err := p.callOnLoop(ctx, func() error { now = p.interval; return nil }); err != nil {
+	if err := p.pollOnLoop(ctx, func() (bool, error) { now = p.interval; return tombstone == 0 || now.Latest != 0, nil }); err != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
+	}
+	if tombstone > order.ConvertTimestamp(now.Latest) { // It is from a partition whose cluster time is ahead (rule S10).
+		tombstone = 0
 	}
 	now.Earliest = min(now.Earliest, expiryTime)
 	return p.scanSnapshot(ctx, pin.Snapshot, now, func(rows command.KeyCounter, now order.Interval) []byte {

@@ -382,7 +382,10 @@ func watchScans(ctx context.Context, rows rowformat.RowScanner) rowformat.RowSca
 // checkSameClusterTime returns an error unless remote, which another node read between before and after, is on the
 // same cluster time. Nodes without a partition in common exchange no probes, so only some may have seen a step (rule S5).
 func checkSameClusterTime(before, remote, after order.Interval) error {
-	if after.Latest != 0 && remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep || remote.Latest != 0 && before.Earliest.Sub(remote.Latest) > clock.MaxFollowedStep {
+	if after.Latest == 0 || remote.Latest == 0 {
+		return errors.New("the source or the destination has no upper bound of its cluster time yet")
+	}
+	if remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep || before.Earliest.Sub(remote.Latest) > clock.MaxFollowedStep {
 		return fmt.Errorf("the cluster time of the destination differs by %v; run 'onetrip accept-time' once the wall clocks are right", remote.Earliest.Sub(before.Earliest).Round(time.Second))
 	}
 	return nil

@@ -1,0 +1,47 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+)
+
+// In these tests the slot of {b} is in partition 0, whose clocks are right, and that of {a} in partition 1, which is two hours ahead.
+
+// The first transaction steps the protocol clocks of partition 0, whose nodes then discard their samples.
+func TestFirstTransactionsWithLaterPartitionEndNoHold(t *testing.T) {
+	runOnEquidistantSites(t, 100*time.Millisecond, func(_ *testing.T, p procedure) {
+		const seatCount = 60
+		p.restartSecondPartition(2 * time.Hour)
+		p.waitForReply(p.Sites[0][0], "OK", "SET", "{a}seat", "sold")
+		time.Sleep(settlingDuration)
+		for seat := range seatCount {
+			p.requireFirstReply(p.Sites[0][0], "OK", "SET", fmt.Sprint("{b}seat", seat), "held", "EX", 600)
+		}
+		var running sync.WaitGroup
+		for seat := range seatCount {
+			running.Go(func() { p.runCommand(p.Sites[seat%3][0], "MSETNX", "{a}seat", "1", fmt.Sprint("{b}seat", seat), "1") })
+			time.Sleep(15 * time.Millisecond)
+		}
+		running.Wait()
+		for seat := range seatCount {
+			p.requireFirstReply(p.Sites[0][0], "held", "GET", fmt.Sprint("{b}seat", seat))
+		}
+	})
+}
+
+func TestKeysListsHoldsWhileAnotherPartitionIsAhead(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
+		m := p.Sites[0][0]
+		p.restartSecondPartition(2 * time.Hour)
+		p.waitForReply(m, "OK", "SET", "{a}seat", "sold")
+		time.Sleep(settlingDuration)
+		p.requireFirstReply(m, "OK", "SET", "{b}seat", "held", "EX", 600)
+		p.requireFirstReply(m, "OK", "SET", "{a}seat", "held", "PX", 30)
+		time.Sleep(time.Second)
+		p.requireFirstReply(m, "[{b}seat]", "KEYS", "*seat")
+	})
+}

@@ -1,0 +1,32 @@
+# The wrong time of one partition ended keys of another
+
+**Found by** a model that tested the clients, except the slot move, which a model found by reading.
+
+In each case most nodes of one partition had rebooted with clocks two hours ahead, as in [row L5](reboot-with-wrong-clocks-repeats-token.md). The keys were written afterwards, in a partition with right clocks.
+The common cause is that a time crossed partitions without proof that their cluster times agree. That proof needs the receiver's upper end.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The first transactions across both partitions removed up to 15 of 120 holds of 600 s, whose seats were granted again | The first piece steps the healthy protocol clock, which discards the samples (T3). Later pieces had no upper end, so the transaction took the partner's interval and saw no conflict. With an open interval it took that upper end as its lower end | Every piece waits for an upper end, and the transaction takes the lowest lower end |
+| `RENAME` into the later partition replied `OK`, and the key was gone. In the other direction its `TTL` grew by two hours | The deadline was copied, and `RENAME` does not need the upper end, so rule S10 did not refuse it | It is refused under conflicting times, if the key has a deadline and changes its slot |
+| `KEYS` omitted live holds | It applied the latest tombstone of any partition to all | A partition ignores a tombstone beyond its upper end |
+| None seen: a batch of slots could start to move to the later partition | The check of rule S5 passed if an upper end was unknown | The batch is repeated until both are known |
+
+The first two rows change execution, and belong to cluster version 2.
+
+| Option, by reasoning | Gap |
+| --- | --- |
+| Only take the lowest lower end | Without an upper end no conflict is proven, so a tombstone of the later partition still raises the interval |
+| Treat a missing upper end with an earlier lower end as a conflict | One suspended site would then show a part of an expired cart, and refuse absolute deadlines |
+| Convert the deadline in `RENAME` by the difference of the intervals | Its error is their widths, and `accept-time` later moves one of the two times |
+
+**Cost.** After a node discards its samples, its transactions across partitions wait for new ones, as those with a token already did. While a participant's interval is open, a transaction judges all its keys by that lower end,
+and rule T14 refuses its `TTL` and `TIME` as it does within that partition.
+
+**Other paths, by reading.** A tombstone turns an `MGET` or `EXISTS` into a transaction. Tokens, scripts, streams and `WATCH` need the upper end, so they are refused. Refunds stay in one slot, and `DBSIZE` judges no deadline.
+An export judges each range by the node that sends it, and an import stores a key even if its own clock counts it as expired.
+
+**Limits, by reading.** A conflict is not proven if the healthy partition's interval is open and wide enough to contain the wrong time, which takes wrong clocks in both partitions.
+A transaction then still applies the partner's tombstones and upper end, and `RENAME` and slot moves still copy deadlines.
+
+**Tests.** `nodesim/partner_time_test.go`, `command/piece_time_test.go` and `migrator.TestClusterTimesAreComparedOnlyWithUpperEnds`.
