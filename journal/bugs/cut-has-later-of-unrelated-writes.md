@@ -37,13 +37,13 @@ The next sends every replica its request and its release directly and through ea
 
 After a split transaction, the next attempt gave a common timestamp to all partitions whose clocks were within 2 s. One that had no part in that transaction then reached it after the replies' timeout.
 Now only the partitions between which a transaction was split are aligned beyond 400 ms, and by at most 1 s. That transaction has stepped their clocks together.
-With `max_clock_error` it has not, so a backup needs a pause of the transactions between partitions whose clocks are over 1 s apart. Their suspended pieces refused such cuts before, in runs with 1.2 and 1.5 s.
+With `max_clock_error` it does so [only beyond 1 s](local-reads-refuse-transactions-after-late-clocks.md).
 
 ## What remains
 
 | Case | Why |
 | --- | --- |
-| A site's clock reaches the cut over 1 s after another partition's | By reasoning, that takes a freeze, and a seal that commits its late write. Replies would otherwise wait without a bound |
+| A site's clock reaches the cut over 1 s after another partition's | That takes a freeze: of a partition's nodes, which the simulator shows, or by reasoning of one node, with a seal that commits its late write. Replies would otherwise wait without a bound |
 | Cluster version 1 | A node of 05be01f4 does not release the replies |
 | `restore --until` | See below |
 
@@ -52,5 +52,8 @@ One client writes A in partition 1, and another then writes B in partition 0, le
 Every node has the same messages at the same clock readings, so both runs give the same files. A restore that has only one of the writes is wrong in one run.
 Under steady load each write has such a neighbor, so no time could be restored. The documents therefore define a write's time by the clocks of the nodes.
 
-**Tests.** Those of `nodesim/backup_order_test.go`. The first remaining case has none.
-`TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` are expected to fail.
+A reviewer froze the three nodes of partition 1 for 2.5 s, 400 ms into a cut. Partition 0 released a write's reply after 1 s, and the client's next write, in partition 1, was below the cut. A pause with running clocks gives a prefix.
+Repeating each cut with a late snapshot would exclude that, but no backup would then end while a partition executes over 1 s late. It was not built.
+
+**Tests.** Those of `nodesim/backup_order_test.go` and `backup_freeze_test.go`.
+`TestBackupCutHasAPrefixOfUnrelatedWritesDuringAFreeze`, `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` are expected to fail.

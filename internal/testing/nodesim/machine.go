@@ -51,16 +51,19 @@ type hostClocks struct {
 	skew     *atomic.Int64
 	// From slewStart, unless that is nil, 1/slewDivisor of the simulated time is a time daemon's slew.
 	slewStart *atomic.Pointer[time.Time]
+	// frozenDuration is reported as slew, which stops the node's monotonic and protocol clocks for that long.
+	frozenDuration *atomic.Int64
 }
 
 // slewDivisor makes the clocks faster than the true time by a twelfth.
 const slewDivisor = 13
 
 func (c hostClocks) ReadSlew() time.Duration {
+	slew := time.Duration(c.frozenDuration.Load())
 	if start := c.slewStart.Load(); start != nil {
-		return time.Since(*start) / slewDivisor
+		slew += time.Since(*start) / slewDivisor
 	}
-	return 0
+	return slew
 }
 
 func (c hostClocks) ReadBootClock() time.Duration { return time.Since(c.bootTime) }
