@@ -47,4 +47,7 @@ var clockFaultMutations = []mutation{
 	{"rule X24: a partner's clock outlasts the hold", "backup/cut/cut.go",
 		"<= maxPartnerGap", "<= 2*maxPartnerGap",
 		"backup/cut.TestOnlySplitPartnersShareATimestampBeyondTheNearGap"},
+	{"liveness: with local reads no clock steps to a partner's", "partition/transactions.go",
+		"> maxPartnerLead", "> 1000*maxPartnerLead",
+		"testing/nodesim.TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads"},
 }

@@ -19,6 +19,6 @@ Applying the bound only to the keys of the suspended proposals was rejected. A w
 
 **Cost.** Such a reboot does not reset protocol clocks that were ahead. Nothing expires by them.
 With `max_clock_error` no clock steps to the piece. It steps to the stored time bound, which is at most a minute older, and transactions across partitions wait for the rest.
-They are also refused there, with or without a piece, if the reboot leaves the partitions with different times.
+They were [also refused](local-reads-refuse-transactions-after-late-clocks.md) there, with or without a piece, if the reboot left the partitions with different times.
 
 **Tests.** Those of `nodesim/suspended_clock_test.go`. The ones with local reads and with a third partition each fail without one half of the fix.

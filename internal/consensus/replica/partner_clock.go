@@ -19,7 +19,9 @@ type clockSample struct {
 // clock has reached its timestamp, so the driver should step a clock that is far behind.
 func (r *Replica) TakePartnerTime() order.Timestamp {
 	// Only a reboot with earlier clocks leaves a suspended proposal this far ahead, and each offer must exceed it (rule X1).
-	if suspended := r.transactions.suspension.highestTimestamp; r.IsServing() && r.now.Timestamp != 0 && suspended.Sub(r.now.Timestamp) > r.limits.GetMaxRequestTimeout() {
+	// With local reads the clock has stepped to the stored time bound, so offers wait for at most a minute.
+	if suspended := r.transactions.suspension.highestTimestamp; r.leases.maxClockError == 0 && r.IsServing() && r.now.Timestamp != 0 &&
+		suspended.Sub(r.now.Timestamp) > r.limits.GetMaxRequestTimeout() {
 		return suspended
 	}
 	sample := r.transactions.partnerClock

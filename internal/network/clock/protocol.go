@@ -41,7 +41,7 @@ type protocolClock struct {
 	siteCount      int
 	isSynchronized bool
 	// maxClockError, unless zero, is that of local reads. Those need the clock near the true time, and so do transactions,
-	// since it then follows no partner's.
+	// since it then follows only a partner's that is far ahead.
 	maxClockError time.Duration
 
 	baseOffset  time.Duration
