@@ -2,4 +2,4 @@
 
 package rowtable
 
-func populateHugePage([]byte) {}
+func (mapping) populateHugePage() {}

@@ -26,7 +26,7 @@ func mapMemory(size int, useHugePages bool) mapping {
 		return mapAligned(size, 1)
 	}
 	m := mapAligned(size, hugePageSize)
-	populateHugePage(m.memory)
+	m.populateHugePage()
 	return m
 }
 

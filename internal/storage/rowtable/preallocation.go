@@ -41,7 +41,7 @@ func (p *mappingPool) addBatch() {
 	p.count += len(batch)
 	go func(populated chan<- mapping) {
 		for _, m := range batch {
-			populateHugePage(m.memory)
+			m.populateHugePage()
 			populated <- m
 		}
 	}(p.populated)
