@@ -38,13 +38,14 @@ type ComparisonStatus struct {
 	// LastComparisonTime is the end of the last range of rows, and LastPassTime that of the last pass over all.
 	LastComparisonTime time.Time `json:"last_comparison_time,omitzero"`
 	LastPassTime       time.Time `json:"last_pass_time,omitzero"`
-	// DifferingSites disagreed with the most common digest. A whole pass without a difference clears it,
+	// DifferingSites are those of CompareReplicas. A whole pass without a difference clears it,
 	// except for a site whose replica is still halted.
 	DifferingSites []string `json:"differing_sites,omitempty"`
 }
 
 // CompareReplicas returns the index of a replica with the most common digest, the sites that have
-// another digest, and whether a majority of the replicas answered.
+// another digest, and whether a majority of the replicas answered. If several digests are the most common,
+// all sites that answered differ.
 func (p *PartitionDigests) CompareReplicas() (commonIndex int, differingSites []string, hasMajority bool) {
 	counts, commonCount := p.countDigests(), 0
 	for index, replica := range p.Replicas {
@@ -52,8 +53,12 @@ func (p *PartitionDigests) CompareReplicas() (commonIndex int, differingSites []
 			commonIndex, commonCount = index, counts[replica.Digest]
 		}
 	}
+	isTie := false
+	for digest, count := range counts {
+		isTie = isTie || count == commonCount && digest != p.Replicas[commonIndex].Digest
+	}
 	for _, replica := range p.Replicas {
-		if replica.Error == "" && replica.Digest != p.Replicas[commonIndex].Digest {
+		if replica.Error == "" && (isTie || replica.Digest != p.Replicas[commonIndex].Digest) {
 			differingSites = append(differingSites, replica.Site)
 		}
 	}
@@ -76,6 +81,23 @@ func (p *PartitionDigests) FindSuspects() (indexes []int) {
 	return indexes
 }
 
+// FormatGroups lists the sites that answered, grouped by digest, as in "a, c against b".
+func (p *PartitionDigests) FormatGroups() string {
+	var groups []string
+	indexes := map[string]int{}
+	for _, replica := range p.Replicas {
+		if replica.Error != "" {
+			continue
+		}
+		if index, isListed := indexes[replica.Digest]; isListed {
+			groups[index] += ", " + replica.Site
+		} else {
+			indexes[replica.Digest], groups = len(groups), append(groups, replica.Site)
+		}
+	}
+	return strings.Join(groups, " against ")
+}
+
 func (p *PartitionDigests) countDigests() map[string]int {
 	counts := map[string]int{}
 	for _, replica := range p.Replicas {
@@ -96,7 +118,7 @@ func (v *Verification) Check() error {
 			}
 		}
 		if _, differingSites, hasMajority := p.CompareReplicas(); len(differingSites) > 0 {
-			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s against the others", p.ID, p.Position, strings.Join(differingSites, ", ")))
+			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s", p.ID, p.Position, p.FormatGroups()))
 		} else if !hasMajority {
 			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered; no digest from %s",
 				p.ID, p.countAnswers(), len(p.Replicas), strings.Join(p.listMissingSites(), ", ")))

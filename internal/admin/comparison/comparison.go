@@ -332,7 +332,7 @@ func (c *Comparator) compareNextRows(ctx context.Context, record comparisonRecor
 	c.comparisons.Inc()
 	if len(differingSites) > 0 {
 		c.mismatches.Inc()
-		c.Logger.Error("replica digests differ", "partition", record.Partition, "differing_sites", differingSites, "position", digests.Position)
+		c.Logger.Error("replica digests differ", "partition", record.Partition, "differing_sites", differingSites, "groups", digests.FormatGroups(), "position", digests.Position)
 		record.HasPassMismatch, record.Status.DifferingSites = true, differingSites
 	}
 	record.NextKey, record.Status.LastComparisonTime = answers[commonIndex].NextKey, time.Now()
