@@ -142,11 +142,13 @@ type RowWriteResult struct {
 	IsInvalid bool `json:"is_invalid,omitempty"`
 }
 
-// getError returns an error that wraps ErrInvalid or ErrUnavailable, and command.ErrRunSuperseded if that is the cause.
+// getError returns an error that wraps ErrInvalid or ErrUnavailable, and command.ErrRunSuperseded or command.ErrPagesNotStaged if that is the cause.
 func (r RowWriteResult) getError() error {
 	switch {
 	case r.Error == command.ErrRunSuperseded.Error():
 		return fmt.Errorf("%w: %w", ErrInvalid, command.ErrRunSuperseded)
+	case r.Error == command.ErrPagesNotStaged.Error():
+		return fmt.Errorf("%w: %w", ErrInvalid, command.ErrPagesNotStaged)
 	case r.IsInvalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, r.Error)
 	case r.Error != "":

@@ -126,18 +126,27 @@ func runImport(ctx context.Context, options ImportOptions, source Source) (Impor
 	if err != nil {
 		return ImportCounts{}, err
 	}
-	j, isResumed, err := startImportJob(ctx, c, options, source.describeSource(), plan)
-	if err != nil {
-		return ImportCounts{}, fmt.Errorf("no key was imported: %w", err)
-	}
-	// After a conflict the job ends too, so that the next import writes every key again.
-	if err = writeSource(ctx, c, options, source, plan, j, isResumed); err == nil || errors.Is(err, errLaterHolds) || errors.Is(err, errKeysDiffer) {
-		err = errors.Join(err, finishImportJob(ctx, c, j))
+	if err = runImportJob(ctx, c, options, source, plan, true); errors.Is(err, command.ErrPagesNotStaged) {
+		fmt.Fprintln(c.Progress, "the import starts anew, because the cluster has freed its staged pages, as after clocks that were days ahead")
+		err = runImportJob(ctx, c, options, source, plan, false)
 	}
 	if err != nil {
 		return ImportCounts{}, err
 	}
 	return counts, nil
+}
+
+// runImportJob starts a job for plan, or resumes one if mayResume, and runs it.
+func runImportJob(ctx context.Context, c *cluster, options ImportOptions, source Source, plan *importPlan, mayResume bool) error {
+	j, isResumed, err := startImportJob(ctx, c, options, source.describeSource(), plan, mayResume)
+	if err != nil {
+		return fmt.Errorf("no key was imported: %w", err)
+	}
+	// After a conflict the job ends too, so that the next import writes every key again.
+	if err = writeSource(ctx, c, options, source, plan, j, isResumed); err == nil || errors.Is(err, errLaterHolds) || errors.Is(err, errKeysDiffer) {
+		err = errors.Join(err, finishImportJob(ctx, c, j))
+	}
+	return err
 }
 
 // writeSource stores the keys of plan, and then checks the source and the cluster.

@@ -47,9 +47,9 @@ func (e *earlierImport) hasStored(key rowformat.Key) bool {
 	return e.names.hasName(key.Name) && e.contents.hasHash(key.HashContent())
 }
 
-// startImportJob returns the unfinished job that imports the same keys. If there is none, it checks the cluster's
+// startImportJob returns the unfinished job that imports the same keys, if mayResume. If there is none, it checks the cluster's
 // keys, and stores a new job. In both cases it first ends the runs that could still write the source's keys.
-func startImportJob(ctx context.Context, c *cluster, options ImportOptions, source sourceDescription, plan *importPlan) (_ *job, isResumed bool, _ error) {
+func startImportJob(ctx context.Context, c *cluster, options ImportOptions, source sourceDescription, plan *importPlan, mayResume bool) (_ *job, isResumed bool, _ error) {
 	previous, others, err := findEarlierImports(ctx, c, options.Continues, source, plan)
 	if err == nil {
 		previous, err = supersedeImport(ctx, c, previous, plan)
@@ -73,7 +73,7 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	needsRestart := previous.isExpired() || plan.hasRefunds && previous.Progress.IsCheckOutdated
 	// It also skips written keys that a newly passed --overwrite must replace. A new job would find its own holds in conflict.
 	needsRestart = needsRestart || options.Overwrites && previous.Progress.KeepsDifferingKeys && !plan.hasRefunds
-	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
+	if mayResume && !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
 		if err := checkResumption(ctx, c, options, plan, previous); err != nil {
 			return nil, false, err

@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func (d *database) listRows() (rows []rowformat.Row) {
@@ -86,4 +87,31 @@ func TestConditionalDeletionNoticesAChangeInsideAPage(t *testing.T) {
 	d.runPagedScript("HGET a 7 => member8")
 	d.submitOperation(command.CompileRows(d.listRows()[:1], command.RowOptions{Mode: command.RowModeDeleteEqual}))
 	d.runPagedScript("EXISTS a => :0")
+}
+
+func TestImportAdoptsOnlyPagesThatAreAllStaged(t *testing.T) {
+	for name, sweep := range map[string]func(*database){
+		"one step":  func(d *database) { d.proposeOperation(d.collectPageSweeps()[0]) },
+		"all steps": (*database).sweepPages,
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, record := stagePages(t)
+			d.runScript("advance 2s")
+			sweep(d)
+			d.runScript("advance -2s")
+			reply := d.submitOperation(command.CompileRows(record, command.RowOptions{Mode: command.RowModeKeepRefunds}))
+			if expected := "-" + command.ErrPagesNotStaged.Error() + "\r\n"; reply != expected {
+				t.Fatalf("the reply is %q, expected %q", reply, expected)
+			}
+			d.runPagedScript("EXISTS a => :0")
+		})
+	}
+}
+
+func TestStagedPagesAreKeptUnderClusterVersion1(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
+	d, _ := stagePages(t)
+	if d.runScript("advance 2s"); len(d.collectPageSweeps()) > 0 {
+		t.Error("the sweep proposes to free staged pages")
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -95,7 +96,7 @@ func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner,
 		slot, garbage := rowformat.DecodeSlot(garbageKey), rowformat.Row{StorageKey: garbageKey, Value: value}.DecodeGarbage()
 		if cost++; cost > maxSearchCost {
 			s.nextKey = bytes.Clone(garbageKey)
-		} else if slots.FindRun(slot).Version != 0 && garbage.StagingDeadline <= order.ConvertTimestamp(now) {
+		} else if slots.FindRun(slot).Version != 0 && isSweepDue(garbage, now) {
 			name, generation := rowformat.SplitGarbageKey(garbageKey)
 			pageCount, stepCount := estimateSweep(rows, name, garbage)
 			if stepCount <= maxStepsPerCollection {
@@ -109,6 +110,11 @@ func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner,
 		return s.nextKey == nil
 	})
 	return operations, finishedKeys
+}
+
+// isSweepDue is false for staged pages under cluster version 1, where no hasStagedPages precedes their adoption.
+func isSweepDue(garbage rowformat.Garbage, now order.Timestamp) bool {
+	return garbage.StagingDeadline <= order.ConvertTimestamp(now) && (garbage.StagedPageCount == 0 || version.GetActive() >= 2)
 }
 
 // estimateSweep returns the page count of the collection of a garbage row, and about the steps that would free all of them.

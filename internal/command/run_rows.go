@@ -40,6 +40,10 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		}
 	}
 	x.failure = cmp.Or(x.failure, err)
+	if mode == RowModeKeepRefunds && x.GetClusterVersion() >= 2 && !x.hasStagedPages(i) {
+		x.reply.WriteError(ErrPagesNotStaged)
+		return false
+	}
 	if mode != RowModeCopy { // Every refund is applied first, so that none changes a written counter.
 		for key := range x.program.iterateKeys() {
 			x.loadEntry(key)

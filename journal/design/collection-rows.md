@@ -37,7 +37,7 @@ The order matters for a second reason: a client's command conflicts only with th
 A slot migration deletes in the order garbage rows, records, pages, for the same reason.
 
 **An import builds pages in the tool.** The alternative, commands on an internal key and a rename, needed a namespace that clients cannot see, and a resumable order of list pushes.
-A staging garbage row, written before the pages, frees them two days later if their record never arrives.
+A staging garbage row, written before the pages, frees them two days later if their record never arrives. The record [needs that row](../bugs/import-adopts-freed-pages.md).
 
 **An export has one line for each collection.** Several lines would need rules for a missing, repeated or rejected part. The price is that the tools hold one collection in memory.
 The tool compares members, while execution compares descriptors. `HSET` of a value of equal length used to leave the descriptor equal, so that `--stale-keys delete` could have deleted a modified hash. `Save` now skips a page number.
