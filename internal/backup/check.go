@@ -30,6 +30,8 @@ type storedBackup struct {
 	hasRows, hasRefunds, hasPages [slotmap.SlotCount]bool
 	// clusterVersions has, at the first slot of each file, the lowest cluster version that accepts its rows.
 	clusterVersions [slotmap.SlotCount]formats.Cluster
+	// incompleteCollections has, at the first slot of each file, the collections that lack a page, or nil.
+	incompleteCollections [slotmap.SlotCount]map[collectionID]pageDeficit
 }
 
 // scanFile visits the rows of one of the backup's files.
@@ -53,7 +55,10 @@ func CheckBackup(ctx context.Context, directory string, progressOutput io.Writer
 		return nil, err
 	}
 	defer b.closeFiles()
-	return b.Manifest, b.checkFiles(ctx, progressOutput)
+	if err := b.checkFiles(ctx, progressOutput); err != nil {
+		return nil, err
+	}
+	return b.Manifest, b.checkCollections()
 }
 
 var errUnreadableRows = errors.New("its checksum matches, but this binary cannot read its rows")
@@ -100,8 +105,10 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 		return fmt.Errorf("the checksum of %s differs from the one in the manifest", file.Name())
 	}
 	var found part
+	relations := newRowRelations()
 	found.Header, err = scanPart(file, func(row rowformat.Row) error {
 		b.countRow(listed.FirstSlot, &found, row)
+		relations.addRow(row)
 		return nil
 	})
 	if err != nil {
@@ -110,6 +117,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 	if found != listed.part {
 		return fmt.Errorf("%s holds %+v; the manifest lists %+v", file.Name(), found, listed.part)
 	}
+	b.recordRelations(listed.FirstSlot, relations)
 	return nil
 }
 

@@ -16,6 +16,9 @@ import (
 const (
 	// A record with a version below jobVersion is read, but its job is never resumed.
 	jobVersion = 2
+	// shiftingJobVersion is that of a restore with ShiftsTokens until IsLoaded. Release 05be01f4 would repeat its chunks
+	// with other rows, and refuses this version.
+	shiftingJobVersion = 3
 	// jobRetention is how long the cluster keeps the record of a job. It far exceeds admin.JobLifetime, so that
 	// the partial data of a job that can no longer be resumed is still recognized.
 	jobRetention = 365 * 24 * time.Hour
@@ -88,8 +91,8 @@ func (c *cluster) loadJob(ctx context.Context, name string) (*job, error) {
 	if err != nil || state == nil {
 		return stored, err
 	}
-	if err := json.Unmarshal(state, stored); err != nil || stored.Version > jobVersion {
-		return nil, fmt.Errorf("the cluster's record of job %q has version %d; this binary reads version %d", name, stored.Version, jobVersion)
+	if err := json.Unmarshal(state, stored); err != nil || stored.Version > shiftingJobVersion {
+		return nil, fmt.Errorf("the cluster's record of job %q has version %d; this binary reads version %d", name, stored.Version, shiftingJobVersion)
 	}
 	stored.expiryTime = c.clockRequestTime.Add(admin.JobLifetime - c.target.Time.Sub(stored.StartTime))
 	return stored, nil

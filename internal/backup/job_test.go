@@ -78,3 +78,25 @@ func TestUnfinishedImportOfEarlierReleaseStartsAnew(t *testing.T) {
 	c.runExecutable(0, "import", "--input", path)
 	c.expectReply("stored", "GET", "key")
 }
+
+func TestOnlyAnUnfinishedRestoreHasAVersionThatEarlierReleasesRefuse(t *testing.T) {
+	runInParallel(t)
+	const releasedJobVersion = 2 // the highest that 05be01f4 reads
+	c, directory := startCluster(t, 1), t.TempDir()
+	c.runCommands([]any{"SET", "seat", "sold"})
+	c.runExecutable(0, "backup", "--output", directory)
+	c.runCommands([]any{"DEL", "seat"})
+	target, err := connectCluster(t.Context(), c.getOptions(0))
+	testutil.RequireNoError(t, err)
+	readVersion := func() int {
+		j, err := target.loadJob(t.Context(), restoreJobName)
+		testutil.RequireNoError(t, err)
+		return j.Version
+	}
+	if c.interruptRestore(directory, 0); readVersion() <= releasedJobVersion {
+		t.Errorf("the unfinished restore has version %d, expected more than %d", readVersion(), releasedJobVersion)
+	}
+	if requireContains(t, c.runExecutable(0, "restore", "--input", directory), "resuming"); readVersion() != releasedJobVersion {
+		t.Errorf("the finished restore has version %d, expected %d", readVersion(), releasedJobVersion)
+	}
+}

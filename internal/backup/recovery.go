@@ -162,10 +162,13 @@ func (b *storedBackup) mergePart(replay *changelog.Replay, listed *backupFile) e
 	writer := rowstream.NewWriter(output, listed.Header)
 	listed.part = part{Header: listed.Header}
 	scanSnapshot := func(visit func(rowformat.Row) error) error { return b.scanFile(*listed, visit) }
+	relations := newRowRelations()
 	err = replay.ScanRows(listed.SlotRange, scanSnapshot, func(row rowformat.Row) error {
 		b.countRow(listed.FirstSlot, &listed.part, row)
+		relations.addRow(row)
 		return writer.WriteRow(row)
 	})
+	b.recordRelations(listed.FirstSlot, relations)
 	if err = cmp.Or(err, writer.Close(), output.compressor.Close()); err == nil {
 		listed.ByteCount, err = file.Seek(0, io.SeekEnd)
 	}

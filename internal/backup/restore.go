@@ -74,6 +74,9 @@ func (b *storedBackup) runRestore(ctx context.Context, options Options) (*Manife
 	case r.job.Progress.KeptCount > 0:
 		return nil, fmt.Errorf("clients wrote %d of the backup's keys before the restore did; those keys keep the clients' values, and all others are restored", r.job.Progress.KeptCount)
 	}
+	if err := b.checkCollections(); err != nil {
+		return nil, fmt.Errorf("%w; all other keys are restored", err)
+	}
 	return manifest, nil
 }
 
@@ -125,6 +128,7 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 			}
 		}
 		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime, Until: r.Until, ShiftsTokens: true}), false
+		r.job.Version = shiftingJobVersion
 	case j.Progress.Checksum != r.Checksum && j.Progress.BackupStartTime.Equal(r.StartTime) && !j.Progress.Until.IsZero():
 		return fmt.Errorf("the cluster has an unfinished restore of this backup to another time; resume it with --until %s", j.Progress.Until.Format(time.RFC3339Nano))
 	case j.Progress.Checksum != r.Checksum:
@@ -209,7 +213,7 @@ func (r *restoreRun) finishJob(ctx context.Context) error {
 	if err := j.fenceSlots(ctx, c); err != nil {
 		return err
 	}
-	j.Progress.IsLoaded, j.Progress.Slots = true, nil
+	j.Version, j.Progress.IsLoaded, j.Progress.Slots = min(j.Version, jobVersion), true, nil
 	if err := j.saveState(ctx, c); err != nil {
 		return err
 	}
@@ -263,7 +267,7 @@ func (r *restoreRun) newLoad() *load {
 	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
 		tokenShift := r.computeTokenShift(r.Files[index].Header)
-		return r.scanFile(r.Files[index], func(row rowformat.Row) error {
+		return r.scanCompleteRows(r.Files[index], func(row rowformat.Row) error {
 			// The write of a record creates the garbage row of a live collection.
 			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {
 				return nil
@@ -282,7 +286,7 @@ func (r *restoreRun) scanPages(index int, visit func(rowformat.Row) error) error
 		return nil
 	}
 	mask := r.job.getGenerationNonce()
-	return r.scanFile(r.Files[index], func(row rowformat.Row) error {
+	return r.scanCompleteRows(r.Files[index], func(row rowformat.Row) error {
 		if row.StorageKey[0] != rowformat.RowPage {
 			return nil
 		}

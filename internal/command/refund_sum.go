@@ -12,6 +12,15 @@ func AddRefundToDecimal(counter []byte, amount int64) []byte {
 	return counter
 }
 
+// IsFraction reports whether counter is a decimal number with a fraction, to which only cluster version 2 adds a refund.
+func IsFraction(counter []byte) bool {
+	if len(counter) > maxCounterBytes+maxSumBytes {
+		return false
+	}
+	_, fractionLength := parseDecimal(counter)
+	return fractionLength > 0
+}
+
 func formatSum(value *big.Rat, fractionLength int, amount int64) []byte {
 	return []byte(value.Add(value, new(big.Rat).SetInt64(amount)).FloatString(fractionLength))
 }

@@ -12,3 +12,5 @@ Otherwise the store opens again. The file `DAMAGED` would not do: a bug that cor
 **Cost.** One more system call when a store opens.
 
 **Test.** `statemachine.TestMalformedPageFailsOnlyTheNextOpen`.
+
+**At every replica.** With [pages missing at all three replicas](import-adopts-freed-pages.md), 44 restarts in 20 s quarantined nothing. `backup --salvage` exited 1 with "connection refused", since no node stayed up.

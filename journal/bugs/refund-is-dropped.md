@@ -13,3 +13,7 @@ The proposal was to refuse every write that makes a counter a non-integer. But t
 A client that overwrites a counter with a text still gets no refund while the text is there, as the manual says.
 
 **Tests.** `TestRefundIsAddedToAFraction`, `TestRefundThatCannotBeAddedIsRefused`, `TestStoreCommandsDoNotReplaceACounter`, `TestBitOperationKeepsTheRefundsThatNameItsDestination`.
+
+**By a restore.** A model that tested the operator's tools restored a backup of cluster version 2 under cluster version 1, and a wallet of 10.5 lost its refund. The restore compared only the rows' formats.
+It now refuses, before it writes, a backup in which a refund names a fraction, until the cluster is finalized. A backup of 05be01f4 or earlier is restored as before, since its source dropped that refund too.
+The test is `nodesim.TestRestoreRefusesRefundToFractionUnderClusterVersion1`.

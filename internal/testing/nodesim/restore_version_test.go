@@ -12,10 +12,25 @@ import (
 )
 
 func TestRestoreRefusesLaterClusterVersionBeforeItWrites(t *testing.T) {
+	requireRestoreRefusal(t, func(p procedure, m *Machine) {
+		p.waitForReply(m, "OK", "SET", "seat", "sold", "EXAT", time.Now().Add(time.Hour).Unix())
+	})
+}
+
+func TestRestoreRefusesRefundToFractionUnderClusterVersion1(t *testing.T) {
+	requireRestoreRefusal(t, func(p procedure, m *Machine) {
+		p.waitForReply(m, "OK", "SET", "{w}wallet", "10.5")
+		p.waitForReply(m, "OK", "SET", "{w}hold", 1, "EX", 3600)
+		p.waitForReply(m, "OK", "ONEXPIRE", "{w}hold", "{w}wallet", 3)
+	})
+}
+
+// requireRestoreRefusal checks that cluster version 1 refuses a backup of the keys that writeKeys stores.
+func requireRestoreRefusal(t *testing.T, writeKeys func(procedure, *Machine)) {
 	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		m, directory := p.Sites[0][0], t.TempDir()
 		options := backup.Options{Client: m.GetAdminClient(), Speed: 1, Progress: t.Output()}
-		p.waitForReply(m, "OK", "SET", "seat", "sold", "EXAT", time.Now().Add(time.Hour).Unix())
+		writeKeys(p, m)
 		_, err := backup.CreateBackup(t.Context(), options, directory)
 		testutil.RequireNoError(t, err)
 		for _, wiped := range p.ListMachines() {
