@@ -40,3 +40,11 @@ By reading, the search also misses a run of 05be01f4 on an empty directory, whos
 
 **Tests.** `nodesim.TestPreviousDataDirectoryIsNeitherVerifiedNorTrusted` and `datadir.TestOnlyARunOfTheSameNodeOnAnotherPathVoidsProofs`. `TestProofHoldsOnlyInTheLastDataDirectoryIfEitherReleaseRan` has the sequences of releases.
 `TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere` covers a node without any replica. `TestProofIsVoidIfEarlierReleaseRunsElsewhereAndReturns` is expected to fail.
+
+## A rollback to the other directory of a node without replicas
+
+**Found by** a model that tested the fix of the vote. The start voids only its own vote's proof. If 05be01f4 then returns to the other directory, that vote keeps its lineage, although the node has run elsewhere.
+The vote files of real processes showed that; no wrong membership was produced.
+
+**Open.** No file names that directory. Voiding all votes would make each start of such a node count as a reboot for the votes of all nodes that share its runtime directory.
+`TestVoteProofWithoutReplicasIsVoidAtRollbackToOtherDirectory` is expected to fail.

@@ -55,6 +55,18 @@ Other replies do not wait. `TestSalvageHasWriteThatIsAcknowledgedWithATransactio
 
 **Limits.** Cluster version 1 has no inputs in its log, so its window stays 8 s; `TestSalvageHasWriteBehindATransactionUnderClusterVersion1` is expected to fail. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
 
+If a node's disk hangs, the committed writes that wait for its sync get `-UNKNOWN` at their deadline. With 24 connections that were 2 to 6 writes in each of 7 hangs, and none in 3 hangs before this fix.
+
+## A transaction that the lost partition acknowledged
+
+**Found by** a model that tested the second fix. The router answers a transaction with its first piece's result. If that is the piece of the partition that is then lost, the intact one may not have synced its input.
+A power loss then drops the whole transaction, although it was acknowledged. The printed time precedes it, and the replies of later writes on its keys did wait.
+
+On real processes, with log writes of 90 ms at the intact partition only, 5 of 7 salvages lacked 8 to 23 transactions. None did with 10 or 40 ms, or with equally slow partitions.
+
+**Open.** By reasoning, answering after the last piece would close it, and the split of two intact partitions too. Each transaction would then wait for its slowest disk, and get `-UNKNOWN` if any of them hangs.
+That was not tried. `TestSalvageHasTransactionThatTheLostPartitionAcknowledged` is expected to fail.
+
 ## A piece that is not yet suspended
 
 **Found by** a model that read the code. A piece without its input holds the stable position for about 1 s. A salvage that started in that second saw no suspended proposal, accepted its first snapshots,

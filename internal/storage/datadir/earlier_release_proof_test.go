@@ -84,24 +84,38 @@ func TestProofIsVoidIfEarlierReleaseRunsElsewhereAndReturns(t *testing.T) {
 	})
 }
 
-// The directories have no store, so the only proof is that of the vote on the membership.
-func TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere(t *testing.T) {
+// replayRunsWithoutReplicas returns the lineage of each run. The directories have no store, so the only proof is that of the vote on the membership.
+func replayRunsWithoutReplicas(t *testing.T, runs ...directoryRun) (lineages []uint64) {
 	const bootstrap, voteDigest = 7, 9
-	for _, between := range []directoryRun{{secondPath, false}, {secondPath, true}, {firstPath, false}, {firstPath, true}} {
-		options := Options{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}, Logger: slog.New(slog.DiscardHandler)}
-		var lineages []uint64
-		for _, run := range []directoryRun{{firstPath, false}, between, {firstPath, false}} {
-			d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: firstPath}
-			testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.Path, 0o700))
-			if !run.isEarlierRelease {
-				testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
-			}
-			vote, err := d.Memory.OpenVote(d.Path, voteDigest)
-			testutil.RequireNoError(t, err)
-			lineages = append(lineages, vote.GetLineage())
+	options := Options{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}, Logger: slog.New(slog.DiscardHandler)}
+	for _, run := range runs {
+		d := &Directory{Options: options, Path: run.path, nodeName: "self", previousPath: firstPath}
+		testutil.RequireNoError(t, d.FileSystem.MkdirAll(d.Path, 0o700))
+		if !run.isEarlierRelease {
+			testutil.RequireNoError(t, d.ClaimProofs(bootstrap))
 		}
+		vote, err := d.Memory.OpenVote(d.Path, voteDigest)
+		testutil.RequireNoError(t, err)
+		lineages = append(lineages, vote.GetLineage())
+	}
+	return lineages
+}
+
+func TestVoteProofWithoutReplicasIsVoidAfterEarlierReleaseRanElsewhere(t *testing.T) {
+	for _, between := range []directoryRun{{secondPath, false}, {secondPath, true}, {firstPath, false}, {firstPath, true}} {
+		lineages := replayRunsWithoutReplicas(t, directoryRun{firstPath, false}, between, directoryRun{firstPath, false})
 		if hasLineage, expected := lineages[2] == lineages[0], between.path == firstPath; hasLineage != expected {
 			t.Errorf("hasLineage is %t after the run %+v; expected %t", hasLineage, between, expected)
 		}
 	}
+}
+
+func TestVoteProofWithoutReplicasIsVoidAtRollbackToOtherDirectory(t *testing.T) {
+	lineages := replayRunsWithoutReplicas(t, directoryRun{secondPath, true}, directoryRun{firstPath, false}, directoryRun{secondPath, true})
+	knownissue.ExpectFailure(t, func() error {
+		if lineages[2] == lineages[0] {
+			return fmt.Errorf("the vote in %s has kept its lineage after a run on %s; expected a new one", secondPath, firstPath)
+		}
+		return nil
+	})
 }

@@ -207,6 +207,29 @@ func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *te
 	})
 }
 
+// The piece of partition 1 answers the transaction while the slower disks of partition 0 still sync its input.
+func TestSalvageHasTransactionThatTheLostPartitionAcknowledged(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		const syncDuration = 90 * time.Millisecond
+		time.Sleep(storeFlushDuration)
+		p.stopLastSite()
+		m := p.Sites[0][0]
+		m.SetSyncDuration(syncDuration)
+		p.Sites[1][0].SetSyncDuration(syncDuration)
+		p.incrementCounters(m, 1)
+		p.crashAndWipeSecondPartition()
+		directory, _, err := p.runSalvage(m, true)
+		testutil.RequireNoError(t, err)
+		count := p.restoreCounters(directory)[0]
+		knownissue.ExpectIntermittentFailure(t, func() error {
+			if count != 1 {
+				return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 1", count, counterKeys[0])
+			}
+			return nil
+		})
+	})
+}
+
 // A piece whose partner is lost holds the stable position until it is suspended, while writes of other keys are acknowledged.
 func TestSalvageHasWriteAboveAPieceThatIsNotYetSuspended(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
