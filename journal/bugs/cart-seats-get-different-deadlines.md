@@ -19,5 +19,6 @@ The call needs cluster version 2. No execution or row changes.
 **Cost.** One call to each node of the site and one more round of probes, for each sweep that finds such a start. A paused node delays that sweep by 500 ms.
 
 **Limits.** Each partition still settles by its own interval, so the deadlines can differ by about a round trip. They differ by more if the site's node of the first partition is down at the settlement, or has restarted since the origin did.
+A reviewer paused one node of the coordinating site on real processes, and four carts then had one seat for 7.4 s. Asking other sites would cover that, but would delay the sweep and its refunds by wide-area calls while a node is down. It was not built.
 
-**Test.** `nodesim.TestProvisionalDeadlinesOfACartAreSettledTogether`.
+**Tests.** `nodesim.TestProvisionalDeadlinesOfACartAreSettledTogether`. `TestProvisionalDeadlinesOfACartAreSettledTogetherWhileANodeIsDown` is an expected failure.
