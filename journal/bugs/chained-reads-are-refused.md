@@ -55,24 +55,25 @@ each transaction waits for its predecessor's negotiation and then for its exchan
 
 `router/spanning_chain.go` builds no such chain.
 
-- Once a chain has 16 transactions in one partition, or over 16 unanswered reads, a write waits for the reads before it instead of converting them. Another operation on that write's keys converts them as before.
-- If one of over 16 connected reads has changed, all are repeated as one read-only transaction. No write follows them yet, so a merged read that exceeds a limit is repeated one by one.
+- Once a chain has eight transactions in one partition, or over eight unanswered reads, a write waits for the reads before it, which are [merged](write-behind-long-chain-is-refused.md) instead of converted. Another operation on that write's keys converts them as before.
+- If one of over eight connected reads has changed, all are repeated as one read-only transaction. No write follows them yet, so a merged read that exceeds a limit is repeated one by one.
 - A dependent read that would be held during a slot move joins its chain as changed. Without that, any hold of the session converted the whole chain, and 2 of 9 runs still failed.
 
 No message changes, so it applies at once. With three copies on five busy cores, the unchanged process test then passed 12 of 12 runs, and a pipeline typically took 0.3 s.
+That was with a bound of 16. With three copies on six cores beside a whole CI run, at a load average above 110, it still failed 2 of 6 runs: the first 32 transactions had once taken 1.65 s during a move. The bound is therefore eight.
 
 | Rejected by reasoning | Reason |
 | --- | --- |
-| Always defer the write | `MGET a b` and `SET a` would take two round trips instead of one. Hence the bound of 16 |
+| Always defer the write | `MGET a b` and `SET a` would take two round trips instead of one. Hence the bound |
 | Merge the reads, and send the writes at once | Five values can exceed the limit of a reply, and the reads could then not be repeated |
 | Watch the chain again after a slot move | The new owner's watch can fail too while the rows arrive, so that needs a count of attempts |
 
-**Cost.** A write behind a long chain waits for up to three round trips: a preliminary read, the snapshot, and the merged read. A changed read behind a merged one waits for its reply.
+**Cost.** A write behind a long chain waits for one or two merged reads, each of a round trip. A changed read behind a merged one waits for its reply.
 On long links that [can refuse the write](write-behind-long-chain-is-refused.md).
 
 **What it does not cover.** A pipeline that is held from its first reads on, or in which another command follows each write, still becomes a chain. So does one of writes, such as `MSET`s.
 
-**Tests.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` now requires 600 pairs. Those of `router/spanning_chain_test.go` cover the parts, with four mutations.
+**Tests.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` now requires 600 pairs. Those of `router/spanning_chain_test.go` cover the parts, with five mutations.
 
 ## A stall that the fix caused
 

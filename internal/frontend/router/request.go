@@ -58,6 +58,8 @@ type task struct {
 	wasHeld bool
 	// isMerged is set in the task of mergeReads, which its session's spanningReads already have.
 	isMerged bool
+	// mergedIndex is the index of the merged read that a deferred write follows, which can exceed its own.
+	mergedIndex uint64
 }
 
 type request struct {

@@ -11,11 +11,11 @@ import (
 )
 
 // Transactions that share keys are negotiated and executed one after another, so a long chain of repeated reads would outlast its
-// deadline. A write therefore waits for the replies of such a chain, and reads that no started operation follows are repeated as one
-// transaction. Both are nodes among the spanningReads, so repeatConnectedReads still orders them before any other operation.
+// deadline. Such reads are therefore repeated as one transaction, and a write behind them waits for its reply, so that they can still be
+// repeated one by one. Both are nodes among the spanningReads, so repeatConnectedReads still orders them before any other operation.
 
 // maxChainLength is the number of a session's reads that are repeated one by one, which saves a write behind them a round trip.
-const maxChainLength = 16
+const maxChainLength = 8
 
 // deferWrite reports whether t, which follows the reads earlier, is a write that now waits for them.
 func (c *core) deferWrite(session Session, t *task, earlier []*spanningRead) bool {
@@ -23,7 +23,9 @@ func (c *core) deferWrite(session Session, t *task, earlier []*spanningRead) boo
 		return false
 	}
 	c.requestBytes += getChargedBytes(&t.operation)
-	c.linkRead(&spanningRead{task: *t, session: session, predecessors: earlier})
+	write := &spanningRead{task: *t, session: session, predecessors: earlier}
+	c.linkRead(write)
+	c.repeatChangedRead(write) // Watched reads could take three round trips.
 	return true
 }
 
@@ -44,7 +46,7 @@ func (c *core) isLongChain(reads []*spanningRead) bool {
 	return false
 }
 
-// repeatChangedRead repeats read, whose watch has failed, and those that it is ordered with.
+// repeatChangedRead repeats read, whose watch has failed or which is a deferred write, and those that it is ordered with.
 func (c *core) repeatChangedRead(read *spanningRead) {
 	var connected []*spanningRead
 	for next := range iterateConnectedReads(read) {
@@ -58,7 +60,8 @@ func (c *core) repeatChangedRead(read *spanningRead) {
 		}
 		connected = append(connected, next)
 	}
-	if len(connected) <= maxChainLength || !c.mergeReads(connected) {
+	isMergeable := len(connected) > maxChainLength || len(connected) > 1 && slices.ContainsFunc(connected, (*spanningRead).isWrite)
+	if !isMergeable || !c.mergeReads(connected) {
 		c.repeatConnectedReads(read)
 	}
 }
@@ -87,7 +90,7 @@ func (c *core) mergeReads(connected []*spanningRead) bool {
 	c.registerRead(merged)
 	for _, write := range connected {
 		if write.isWrite() {
-			write.predecessors = []*spanningRead{merged}
+			write.predecessors, write.mergedIndex = []*spanningRead{merged}, merged.index
 			c.linkRead(write)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
@@ -15,22 +16,15 @@ const (
 	chainRead   = "EXISTS b d"
 )
 
-// submitChain submits chainLength reads, a write behind them, and returns with their watches unanswered.
-func submitChain(t *testing.T) *slotScript {
+// submitMergedChain submits chainLength reads and a write behind them. The last two sent operations are the pieces of the merged read.
+func submitMergedChain(t *testing.T) *slotScript {
 	s := newSlotScript(t)
 	s.submitLines(slices.Repeat([]string{chainRead}, chainLength-1)...)
 	s.submitLines("EXISTS d b", "SET d 1")
-	s.expectSent(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength)...)
-	return s
-}
-
-// submitMergedChain is submitChain, after which the first watch fails. The last two sent operations are the pieces of the merged read.
-func submitMergedChain(t *testing.T) *slotScript {
-	s := submitChain(t)
-	for _, watch := range s.sent {
-		watch.done(ReplyChanged)
+	s.expectSent(append(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength), "[0:b]", "[1:d]")...)
+	for _, watch := range s.sent[:firstMergedPiece] {
+		watch.done(replyOK)
 	}
-	s.expectSent("[0:b]", "[1:d]")
 	return s
 }
 
@@ -49,22 +43,12 @@ func listSeparateTransactions(later ...string) []string {
 	return append(slices.Repeat([]string{"[0:b]", "[1:d]"}, chainLength), later...)
 }
 
-func TestWriteWaitsForTheRepliesOfALongChain(t *testing.T) {
-	s := submitChain(t)
-	for _, watch := range s.sent {
-		watch.done(replyOK)
-	}
-	s.expectSent(slices.Repeat([]string{"0:b", "1:d"}, chainLength)...)
-	for index := len(s.sent) - 1; index > 2*chainLength; index-- {
-		s.answerSent(index, ":1\r\n")
-	}
-	s.expectSent()
-	s.answerSent(2*chainLength, ":1\r\n")
-	s.expectSent("1:d=1")
-	s.answerSent(len(s.sent)-1, "+OK\r\n")
-	s.expectReply("EXISTS d b", ":2")
-	s.expectReply("SET d 1", "+OK")
-	s.expectIdle()
+func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines(slices.Repeat([]string{chainRead}, chainLength)...)
+	s.expectSent(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength)...)
+	s.sent[0].done(ReplyChanged)
+	s.expectSent("[0:b]", "[1:d]")
 }
 
 func TestWriteWaitsForAReadBehindALongChainOfTransactions(t *testing.T) {
@@ -75,11 +59,12 @@ func TestWriteWaitsForAReadBehindALongChainOfTransactions(t *testing.T) {
 	s.runDeferredSteps()
 	s.submissions = nil
 	s.submitLines(chainRead, "SET d 2")
-	s.expectSent("0:b?", "1:d?")
+	s.expectSent("0:b?", "1:d?", "[0:b]", "[1:d]")
 }
 
-func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
+func TestWriteWaitsForTheRepliesOfALongChain(t *testing.T) {
 	s := submitMergedChain(t)
+	s.expectSent()
 	s.answerMergedRead(formatChainReply())
 	s.expectSent("1:d=1")
 	s.answerSent(len(s.sent)-1, "+OK\r\n")
@@ -89,11 +74,9 @@ func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
 }
 
 func TestOperationBehindADeferredWriteStartsTheChainInOrder(t *testing.T) {
-	for _, submit := range []func(*testing.T) *slotScript{submitChain, submitMergedChain} {
-		s := submit(t)
-		s.submitLines("GET d")
-		s.expectSent(listSeparateTransactions("1:d=1", "1:d")...)
-	}
+	s := submitMergedChain(t)
+	s.submitLines("GET d")
+	s.expectSent(listSeparateTransactions("1:d=1", "1:d")...)
 }
 
 func TestReplyToAMergedReadIsIgnoredOnceItsMembersAreRepeated(t *testing.T) {
@@ -176,4 +159,28 @@ func TestChangedReadsBehindAMergedReadAllocateLinearMemory(t *testing.T) {
 	if bytesPerRead := (after.TotalAlloc - before.TotalAlloc) / readCount; bytesPerRead > maxBytesPerRead {
 		t.Errorf("each changed read allocates %d bytes; expected at most %d", bytesPerRead, maxBytesPerRead)
 	}
+}
+
+func TestLatePieceOfAMergedReadRefusesNoMovedWriteBehindIt(t *testing.T) {
+	s := submitMergedChain(t)
+	s.submitLines("EXISTS b a", "SET a 1", "EXISTS b")
+	s.answerMergedRead(formatChainReply())
+	s.runDeferredSteps()
+	s.sent, s.submissions = s.submissions, nil
+	for _, sent := range s.sent {
+		if sent.operation.Watch != 0 {
+			sent.done(replyOK)
+		}
+	}
+	findPiece := func(partition placement.PartitionID) int {
+		return slices.IndexFunc(s.sent, func(sent submission) bool {
+			return sent.operation.Participation != nil && sent.operation.Partition == partition
+		})
+	}
+	const reply = "*2\r\n:2\r\n:1\r\n"
+	s.answerSent(findPiece(0), reply)
+	s.expectSent("1:a=1")
+	s.refuseAsMoved(len(s.sent) - 1)
+	s.answerSent(findPiece(1), reply)
+	s.expectSent("0:a=1")
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -65,6 +64,6 @@ func TestWriteBehindALongChainOfReadsGetsNoErrorOnLongLinks(t *testing.T) {
 			return nil
 		}
 		testutil.RequireNoError(t, checkPipelines(10))
-		knownissue.ExpectIntermittentFailure(t, func() error { return checkPipelines(20) })
+		testutil.RequireNoError(t, checkPipelines(20))
 	})
 }
