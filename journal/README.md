@@ -153,9 +153,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the fixes of access control, diagnostics and listings](reviews/access-and-diagnostics-fixes.md)
 - [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
+- [Review of chained reads, lost pieces, `KEYS` and malformed pages](reviews/chained-reads-and-lost-pieces.md)
 - [Review of the fixes for clients, listings and the order of reads](reviews/client-fixes-and-read-order.md)
 - [Review of `onetrip_exec`, the routing refusals and the phpredis workaround](reviews/clients-and-onetrip-exec.md)
 - [Clients, connectors and the forms of commands](reviews/clients-at-05be01f4.md)
+- [Review of seven fixes for clock faults](reviews/clock-fault-fixes.md)
 - [The lower end of a site that missed a step back, and three impossibility arguments](reviews/clock-lower-end.md)
 - [Independent test of clock steps, refunds and tokens](reviews/clock-steps-refunds-and-tokens.md)
 - [Reading the code as a newcomer](reviews/code-audit.md)
@@ -176,6 +178,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
+- [Review of the fixes for libraries, and of five earlier commits](reviews/library-fixes.md)
 - [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
@@ -197,6 +200,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Review of logged inputs, proofs across releases, relayed cuts and three fixes of transfers](reviews/salvage-proofs-and-cut-relays.md)
+- [Salvage, token and audit fixes](reviews/salvage-token-and-audit-fixes.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [One share on seven machines](reviews/seven-machines.md)
 - [Review of the fixes of slot moves and of the order of reads](reviews/slot-moves-and-read-order.md)
@@ -239,6 +243,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A burst of scripts that had become long stalled a partition](bugs/burst-of-long-scripts-stalls-partition.md)
 - [Scripts of a long burst shared results of TIME](bugs/burst-of-scripts-shares-time.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
+- [A cache of about 64 GiB would exhaust `vm.max_map_count`](bugs/cache-exhausts-map-count.md)
 - [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
 - [`onetrip_exec` published a notification about another user's key](bugs/call-publishes-forbidden-notification.md)
 - [A pipelined cart is reordered at shard addresses](bugs/cart-is-reordered-at-shard-addresses.md)
@@ -280,12 +285,14 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A busy site's detour took up to three round trips](bugs/detour-takes-three-round-trips.md)
 - [A healthy site sent writes to the site that had just failed](bugs/detour-to-silent-site.md)
 - [Diagnostics showed secrets, omitted patterns, and needed too high a role](bugs/diagnostics-show-secrets.md)
+- [Without a most common digest, `status` named the intact site](bugs/digest-tie-names-intact-site.md)
 - [Reads of several slots fall behind on an idle cluster](bugs/disjoint-reads-fall-behind.md)
 - [Distant sites kept the rows of every expired key](bugs/distant-sites-keep-tombstones.md)
 - [A read that a slot move divided crashed its node, or saw a later write](bugs/divided-read-crashes-router.md)
 - [The documented restart and upgrade failed](bugs/documented-procedures-fail.md)
 - [Five documented recipes went wrong](bugs/documented-recipes-go-wrong.md)
 - [A drain, `QUIT` or a protocol error discarded the replies of executed writes](bugs/drain-discards-replies.md)
+- [No binary could finish a restore that 05be01f4 had tried to resume](bugs/earlier-binary-breaks-restore.md)
 - [A node that restarts with an earlier file dials an old peer address](bugs/earlier-file-overrides-peer-address.md)
 - [An ended counter returned while the sites disagreed on the time](bugs/elapsed-counter-is-recreated.md)
 - [An overdue counter took a later hold's refund with it](bugs/elapsed-counter-loses-later-refund.md)
@@ -331,6 +338,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The first reads after an idle time waited for a far site](bugs/idle-read-waits-for-far-site.md)
 - [An unreachable TLS client delayed a drain](bugs/idle-tls-client-delays-drain.md)
 - [Releases by `EXPIRE seat 0` make pipelines time out](bugs/immediate-expiries-stall-pipelines.md)
+- [A resumed import stored collections without their pages, and one write stopped every replica](bugs/import-adopts-freed-pages.md)
 - [An import merged keys with invalid UTF-16](bugs/import-alters-invalid-utf16.md)
 - [An import reset a held counter, and changed what it could not copy](bugs/import-copies-inexactly.md)
 - [An import deleted the keys of another source](bugs/import-deletes-keys-of-another-source.md)
@@ -377,6 +385,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Listings were refused at a site with a node down](bugs/listing-cut-takes-two-attempts.md)
 - [`KEYS` and `DBSIZE` are refused when a partition is retired](bugs/listings-are-refused-at-retirement.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
+- [With local reads, transactions were refused after a reboot with late clocks](bugs/local-reads-refuse-transactions-after-late-clocks.md)
 - [Two machines of one name continued the same log](bugs/log-copy-runs-twice.md)
 - [The queue of log lines loses audit records](bugs/log-queue-loses-audit-records.md)
 - [A deadline on a key of about 4 KiB halts the replicas](bugs/long-key-deadline-halts-replicas.md)
@@ -514,6 +523,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [After a reboot with clocks ahead, a slot move dropped a long token](bugs/slot-move-after-wrong-boot-repeats-long-token.md)
 - [Pipelined commands across slots failed while slots moved](bugs/slot-move-fails-pipelined-transactions.md)
 - [A slot move on long links refused DBSIZE and SCAN](bugs/slot-move-refuses-key-count.md)
+- [A slot move refuses a read of several partitions](bugs/slot-move-refuses-preliminary-read.md)
 - [A backlog of scripts took quadratic time to order](bugs/slot-queues-take-quadratic-time.md)
 - [A coordinator with slow links delayed refunds](bugs/slow-coordinator-delays-refunds.md)
 - [Slow disks at all sites gave `-NOQUORUM`](bugs/slow-disks-give-noquorum.md)
@@ -556,6 +566,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The in-memory test disk deadlocks in `Clone`](bugs/test-disk-deadlocks-in-clone.md)
 - [A test failed with "none of 100 port blocks is free"](bugs/tests-exhaust-port-blocks.md)
 - [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
+- [The wrong time of one partition ended keys of another](bugs/time-of-one-partition-ends-keys-of-another.md)
 - [The token index exceeds `cache_bytes`](bugs/token-index-exceeds-cache.md)
 - [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)
 - [`ONCE` recorded a refusal](bugs/token-records-refusal.md)
