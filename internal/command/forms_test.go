@@ -55,7 +55,7 @@ func buildScriptCall(arguments [][]byte, listsKeys bool) [][]byte {
 	keys, _ := command.GetKeys(arguments)
 	call := commandtest.SplitArguments(fmt.Sprint("EVAL return(redis.pcall(unpack(ARGV))) ", len(keys)))
 	for _, key := range keys {
-		if !listsKeys && bytes.HasPrefix(key, []byte("{")) {
+		if !listsKeys && bytes.Contains(key, []byte("{")) {
 			key = append(slices.Clone(key), "other"...)
 		} else if !listsKeys {
 			key = fmt.Appendf(nil, "{%s}other", key)
@@ -185,23 +185,35 @@ func isDataCommand(spec *registry.Spec) bool {
 		spec.Traits&(registry.TraitScript|registry.TraitPublishes) == 0 && (spec.KeyStep != 0 || spec.FindKeys != nil) && !strings.HasPrefix(spec.Name, "eval")
 }
 
-func TestEveryCommandIsAlikeInEveryForm(t *testing.T) {
-	testutil.SkipIfShort(t)
+func listFormTemplateGroups() [][]string {
+	return append(listTemplateGroups(), backlogTemplates, memoryTemplates)
+}
+
+// formStep is a random command, and the database before it.
+type formStep struct {
+	database        *database
+	random          *generator
+	templates, keys []string
+	arguments       [][]byte
+}
+
+// runRandomCommands passes each command of random sequences to checkStep, which must return true at least once for each spec that isChecked.
+func runRandomCommands(t *testing.T, templateGroups [][]string, isChecked func(*registry.Spec) bool, checkStep func(formStep) bool) {
 	const keyCount, stepCount = 4, 250
 	uncovered := map[string]bool{}
 	for _, spec := range command.ListSpecs() {
-		if isDataCommand(spec) {
+		if isChecked(spec) {
 			uncovered[spec.Name] = true
 		}
 	}
-	for groupIndex, templates := range append(listTemplateGroups(), backlogTemplates, memoryTemplates) {
+	for groupIndex, templates := range templateGroups {
 		for seed := range 2 * *formSeeds {
 			random, d := newGenerator(seed<<8+uint64(groupIndex), keyCount), newDatabase(t)
 			random.hasSeveralSlots = seed%2 == 1
 			keys := strings.Fields(repeatFormat(map[bool]string{false: " {t}%d", true: " t%d"}[random.hasSeveralSlots], keyCount))
 			for step := 0; step < stepCount && !t.Failed(); step++ {
 				arguments := random.generateCommand(templates)
-				if d.checkForms(arguments, keys) {
+				if checkStep(formStep{d, random, templates, keys, arguments}) {
 					delete(uncovered, strings.ToLower(string(arguments[0])))
 				}
 				d.runCommand(arguments)
@@ -212,4 +224,9 @@ func TestEveryCommandIsAlikeInEveryForm(t *testing.T) {
 	if len(uncovered) > 0 && !t.Failed() {
 		t.Errorf("no template has run %v", slices.Sorted(maps.Keys(uncovered)))
 	}
+}
+
+func TestEveryCommandIsAlikeInEveryForm(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runRandomCommands(t, listFormTemplateGroups(), isDataCommand, func(step formStep) bool { return step.database.checkForms(step.arguments, step.keys) })
 }
