@@ -15,22 +15,33 @@ const scriptSource = `local replies = {}
 for index, command in ipairs(cjson.decode(ARGV[1])) do replies[index] = redis.call(unpack(command)) end
 return replies`
 
-// generator draws operations. It is safe for concurrent use if random is.
+// generator draws operations. It is safe for concurrent use.
 type generator struct {
 	Mix       Mix
+	ReadRuns  ReadRunMix
 	random    *rand.Rand
 	startTime time.Time
 	// objects has those of each tag, the counter first and the fields of the large hash last.
-	objects        [][]*object
+	objects [][]*object
+	// spreadCounters is empty unless there are ReadRuns.
+	spreadCounters []*object
 	operationCount atomic.Int64
 }
 
-func newGenerator(random *rand.Rand) *generator {
-	g := &generator{Mix: drawMix(random), random: random, startTime: time.Now()}
+func newGenerator(seed uint64) *generator {
+	random := rand.New(&lockedSource{source: rand.NewPCG(seed, 0)})
+	g := &generator{Mix: drawMix(random), ReadRuns: drawReadRunMix(rand.New(rand.NewPCG(seed, 2))), random: random, startTime: time.Now()}
+	if g.ReadRuns.Interval > 0 {
+		g.spreadCounters = listSpreadCounters()
+	}
 	for _, index := range random.Perm(10 * tagCount)[:tagCount] {
 		g.objects = append(g.objects, listObjects(formatTag(index)))
 	}
 	return g
+}
+
+func (g *generator) listAllObjects() []*object {
+	return append(slices.Concat(g.objects...), g.spreadCounters...)
 }
 
 func drawElement[Element any](random *rand.Rand, elements ...Element) Element {

@@ -64,7 +64,7 @@ func (s *lockedSource) Uint64() uint64 {
 // Start fills an empty cluster, and starts the load.
 func Start(options Options) (*Load, error) {
 	l := &Load{
-		generator: newGenerator(rand.New(&lockedSource{source: rand.NewPCG(options.Seed, 0)})), options: options,
+		generator: newGenerator(options.Seed), options: options,
 		idleConnections: map[string][]*connection{},
 	}
 	for index := range tagCount {
@@ -86,6 +86,9 @@ func Start(options Options) (*Load, error) {
 			time.Sleep(time.Duration(l.random.ExpFloat64() * float64(options.PipelineInterval)))
 		}
 	})
+	if l.ReadRuns.Interval > 0 {
+		l.writing.Go(l.sendReadRuns)
+	}
 	return l, nil
 }
 
@@ -177,10 +180,8 @@ func (l *Load) Stop(areDeadlinesExact bool) (*History, error) {
 	if areDeadlinesExact {
 		reads[0] = l.buildStockRead(showCount, 0)
 	}
-	for _, objects := range l.objects {
-		for _, target := range objects {
-			reads = append(reads, l.buildRead(target))
-		}
+	for _, target := range l.listAllObjects() {
+		reads = append(reads, l.buildRead(target))
 	}
 	for _, o := range reads {
 		l.writing.Go(func() { l.sendOperations(l.drawAddress(), o) })

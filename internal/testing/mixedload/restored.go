@@ -49,7 +49,7 @@ func (l *Load) ReadRestoredState() (RestoredState, error) {
 	closeConnections()
 	defer closeConnections()
 	time.Sleep(expiryMargin)
-	objects := slices.Concat(l.objects...)
+	objects := l.listAllObjects()
 	versions, readErrors := make([]int, len(objects)), make([]error, len(objects))
 	var reading sync.WaitGroup
 	for index, target := range objects {

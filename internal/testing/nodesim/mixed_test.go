@@ -141,7 +141,7 @@ func startMixedRun(t *testing.T, seed uint64, drawPlan func(*rand.Rand) mixedPla
 	var err error
 	r.load, err = mixedload.Start(options)
 	testutil.RequireNoError(t, err)
-	t.Logf("mix: %+v", r.load.Mix)
+	t.Logf("mix: %+v, read runs: %+v", r.load.Mix, r.load.ReadRuns)
 	return r
 }
 
