@@ -31,7 +31,7 @@ func (e *entry) MoveTo(key registry.Key) error {
 		if len(e.Refunds) > 0 {
 			return errRefundsInOtherSlot
 		}
-		if x := e.executor; x.now.isConflicting && e.Deadline != 0 { // Rule S10. The program then has no effect.
+		if x := e.executor; x.now.hasDistantLowerEnds && e.Deadline != 0 { // Rule S10. The program then has no effect.
 			x.hasUnknownTime = true
 		}
 		if e.Type != rowformat.TypeString {

@@ -46,6 +46,7 @@ func (i *interval) coverIntervals(intervals []interval) {
 	if i.latest != 0 {
 		i.latest = max(i.latest, maxEarliest)
 	}
+	i.hasDistantLowerEnds = maxEarliest-i.earliest > maxReportedTimeError
 	if slices.ContainsFunc(intervals, func(other interval) bool { return other.latest != 0 && maxEarliest-other.latest > maxReportedTimeError }) {
 		i.isConflicting, i.hasPendingStep = true, true
 	}

@@ -108,3 +108,18 @@ func TestRenameMovesNoDeadlineBetweenConflictingTimes(t *testing.T) {
 		}
 	}
 }
+
+// The key b is in the first partition, whose open interval contains the time of the second.
+func TestRenameFromOpenIntervalNeedsCloseLowerEnds(t *testing.T) {
+	for lead, expected := range map[time.Duration]string{2 * time.Hour: "-NOQUORUM", time.Second: "+OK"} {
+		d := newPartitionedDatabase(t, 3)
+		d.runScript("SET b held EX 600")
+		operation := compileLine(t, "RENAME b a")
+		d.above = 2 * time.Hour
+		pieces := d.buildPieces(operation)
+		d.now, d.above = d.now.Add(lead), 0
+		if reply := d.exchangeInputs([]command.Operation{pieces[0], d.buildPieces(operation)[1]})[0].Reply; !strings.HasPrefix(string(reply), expected) {
+			t.Errorf("RENAME with lead %v replied %q; expected %s", lead, reply, expected)
+		}
+	}
+}

@@ -47,15 +47,17 @@ type interval struct {
 	earliest, latest, legacyDelay, unixOffset order.Milliseconds
 	hasPendingStep                            bool
 	uptime                                    order.Uptime
-	// These two are not part of time bounds. isConflicting means that the participants' cluster times differ (rule S10).
+	// The following are not part of time bounds. isConflicting means that the participants' cluster times differ (rule S10).
 	boundTime     func(order.Uptime) order.Timestamp
 	isConflicting bool
+	// hasDistantLowerEnds means that they may differ: the participants' lower ends are over maxReportedTimeError apart.
+	hasDistantLowerEnds bool
 }
 
 func convertInterval(now order.Interval) interval {
 	return interval{
 		order.ConvertTimestamp(now.Earliest), order.ConvertTimestamp(now.Latest), order.ConvertDuration(now.LegacyDelay), order.ConvertDuration(now.UnixOffset),
-		now.HasPendingStep, now.Uptime, now.BoundTime, false,
+		now.HasPendingStep, now.Uptime, now.BoundTime, false, false,
 	}
 }
 

@@ -22,11 +22,25 @@ The first two rows change execution, and belong to cluster version 2.
 
 **Cost.** After a node discards its samples, its transactions across partitions wait for new ones, as those with a token already did. While a participant's interval is open, a transaction judges all its keys by that lower end,
 and rule T14 refuses its `TTL` and `TIME` as it does within that partition.
+After a reboot of four of five sites, two with wrong clocks, the first `MSET` across partitions got `-NOQUORUM` in 2 of 7 runs on a busy machine. Without the fix it succeeded in 5 of 5, twice after about 1 s.
 
 **Other paths, by reading.** A tombstone turns an `MGET` or `EXISTS` into a transaction. Tokens, scripts, streams and `WATCH` need the upper end, so they are refused. Refunds stay in one slot, and `DBSIZE` judges no deadline.
 An export judges each range by the node that sends it, and an import stores a key even if its own clock counts it as expired.
 
-**Limits, by reading.** A conflict is not proven if the healthy partition's interval is open and wide enough to contain the wrong time, which takes wrong clocks in both partitions.
-A transaction then still applies the partner's tombstones and upper end, and `RENAME` and slot moves still copy deadlines.
-
 **Tests.** `nodesim/partner_time_test.go`, `command/piece_time_test.go` and `migrator.TestClusterTimesAreComparedOnlyWithUpperEnds`.
+
+## What remains
+
+A conflict is not proven if one partition's interval is open and contains the wrong time of another. A model that reviewed the fix reproduced that on real processes.
+Four of five sites returned from a reboot, with two clocks of the first partition and three of the second two hours ahead. Holds of 600 s had been placed in the first before the reboot.
+With two wrong clocks in each partition, or with the fifth site up, no hold ended.
+
+| Symptom | State |
+| --- | --- |
+| `RENAME` into the later partition replied `OK`, and the key was gone | Fixed under cluster version 2. A key with a deadline changes its slot only if the participants' lower ends are within 2 s. By reading, that also refuses it if a minority of clocks that are behind keeps only one interval open |
+| `MSETNX` with a key that had just expired in the later partition replaced a hold | Open. `TestTombstoneOfLaterPartitionEndsNoHoldInOpenInterval` |
+| `KEYS` omitted all holds | Open. `TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead` |
+| The check of rule S5 lets slots move. No move was run in that state | Open. `TestSlotsDoNotMoveFromOpenIntervalToLaterClusterTime` |
+
+The nodes see the same samples if the later time is the right one, and the first partition has only a minority of wrong clocks. The tombstone must then apply, or a command shows a part of an expired cart.
+So only a refusal is right in both cases. It would also refuse carts and stop a resize under a fault that rule T1 tolerates, and was not built.

@@ -1,10 +1,12 @@
 package migrator
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 func TestClusterTimesAreComparedOnlyWithUpperEnds(t *testing.T) {
@@ -23,4 +25,14 @@ func TestClusterTimesAreComparedOnlyWithUpperEnds(t *testing.T) {
 			t.Errorf("%s: checkSameClusterTime returned %v; expected acceptance to be %t", name, err, test.isAccepted)
 		}
 	}
+}
+
+func TestSlotsDoNotMoveFromOpenIntervalToLaterClusterTime(t *testing.T) {
+	source := order.Interval{Earliest: order.Timestamp(time.Hour), Latest: order.Timestamp(3 * time.Hour)}
+	knownissue.ExpectFailure(t, func() error {
+		if checkSameClusterTime(source, order.NewInstant(source.Latest), source) == nil {
+			return errors.New("checkSameClusterTime accepted a destination whose lower end is two hours beyond that of the source")
+		}
+		return nil
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // In these tests the slot of {b} is in partition 0, whose clocks are right, and that of {a} in partition 1, which is two hours ahead.
@@ -43,5 +45,42 @@ func TestKeysListsHoldsWhileAnotherPartitionIsAhead(t *testing.T) {
 		p.requireFirstReply(m, "OK", "SET", "{a}seat", "held", "PX", 30)
 		time.Sleep(time.Second)
 		p.requireFirstReply(m, "[{b}seat]", "KEYS", "*seat")
+	})
+}
+
+// rebootWithOpenInterval stores the hold {b}seat, and reboots four of five sites. Two clocks of partition 0 are then ahead, so its
+// interval contains the time of partition 1, of which three are. It returns once {a}seat has a tombstone of that time.
+func (p procedure) rebootWithOpenInterval() {
+	m := p.Sites[0][0]
+	p.waitForReply(m, "OK", "SET", "{b}seat", "held", "EX", 600)
+	for _, machine := range p.ListMachines() {
+		machine.PowerOff()
+	}
+	for site, machines := range p.Sites[:4] {
+		for partition, machine := range machines {
+			if site+partition >= 2 {
+				machine.SetClockSkew(2 * time.Hour)
+			}
+			machine.Start()
+		}
+	}
+	p.waitForReply(m, "OK", "MSET", "{a}cart", "1", "{b}cart", "1")
+	time.Sleep(settlingDuration)
+	p.requireFirstReply(m, "OK", "SET", "{a}seat", "held", "PX", 30)
+	time.Sleep(time.Second)
+	p.requireFirstReply(m, "held", "GET", "{b}seat")
+}
+
+func TestTombstoneOfLaterPartitionEndsNoHoldInOpenInterval(t *testing.T) {
+	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+		p.rebootWithOpenInterval()
+		knownissue.ExpectFailure(t, func() error { return p.checkReply("0", "1", "MSETNX", "{a}seat", "1", "{b}seat", "1") })
+	})
+}
+
+func TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead(t *testing.T) {
+	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+		p.rebootWithOpenInterval()
+		knownissue.ExpectFailure(t, func() error { return p.checkReply("[{b}seat]", "[]", "KEYS", "*seat") })
 	})
 }
