@@ -210,6 +210,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of streams, pub/sub and keyspace notifications](reviews/streams-and-pubsub.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
+- [Review of the fix for times across partitions, and of two repairs](reviews/time-across-partitions.md)
 - [Review of token scopes, long tokens, `TIME` in scripts and the limits](reviews/token-scopes-and-script-time.md)
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)

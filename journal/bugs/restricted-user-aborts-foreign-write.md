@@ -57,3 +57,8 @@ just before `reconfigure` added it therefore aborted any token in a cluster of v
 ## Tests
 
 `token_isolation_test.go`, with `TestRestrictedUserCannotAbortWriteOfOtherKeys` for the abort. The users of the other tests have a pattern for their token.
+
+## A write without keys
+
+**Open.** A model that reviewed the fix noted that a write without keys, such as `ONCE token PUBLISH`, is within every scope. So a restricted user's earlier write with that token still refuses it.
+No fix was attempted. `command.TestRestrictedUserCannotUseUpTokenOfWriteWithoutKeys` is expected to fail.

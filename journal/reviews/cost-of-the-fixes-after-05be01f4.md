@@ -57,3 +57,15 @@ A transaction across partitions is now answered once its inputs are synced. The 
 | CPU seconds per 1,000 writes | 0.564, 0.526, 0.524 | 0.524, 0.518, 0.527 |
 
 So a cart takes about 0.01 floors longer on that disk. These commits also have the deferral of writes behind long chains of reads, which this load does not trigger.
+
+## From 6a67d0c6 to b3eae2bc
+
+That commit also has the [whole send budget for a late flush](../bugs/overload-gives-more-unknown-outcomes.md). The loads are `--scale 0.2` and `0.6` with `--keys 300000`, for 15 s. Three alternating runs each, without a wrong answer.
+
+| Writes, floors (mean / p99), or CPU | 6a67d0c6 | b3eae2bc |
+| --- | --- | --- |
+| One share | 1.15 / 1.40, 1.15 / 1.39, 1.15 / 1.40 | 1.14 / 1.38, 1.14 / 1.39, 1.14 / 1.40 |
+| Three shares | 1.53 / 3.16, 1.27 / 1.57, 1.30 / 1.67 | 1.28 / 1.64, 1.28 / 1.61, 1.38 / 2.12 |
+| CPU seconds per 1,000 writes, at three shares | 0.224, 0.196, 0.202 | 0.200, 0.203, 0.210 |
+
+The higher p99 of 4e5270a1 did not show. This host was quieter, so both commits had more margin than in that comparison.

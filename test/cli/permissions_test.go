@@ -19,9 +19,10 @@ get_overview() { curl --silent --cacert certificates/ca.crt --user "$1:$(cat "$1
 
 // permissionsChecks follows the documented commands.
 const permissionsChecks = `run_as_carts EVAL "return redis.call('GET', '{cart:17}:secret')" 1 cart:17
-run_as_carts ONCE token-1 MSET cart:1 a cart:2 b cart:3 c
-run_as_carts RESOLVE cart:1 token-1 0
-run_as_carts RESOLVE cart:1 token-2 0
+run_as_carts ONCE cart:token-1 MSET cart:1 a cart:2 b cart:3 c
+run_as_carts RESOLVE cart:1 cart:token-1 0
+run_as_carts RESOLVE cart:1 cart:token-2 0
+run_as_carts RESOLVE cart:1 token-3 0
 until get_overview admin | grep -o '"name":"cart:17"'; do run_as_carts -r 200 STALEGET cart:17 > /dev/null; done
 for user in carts prometheus; do
   get_overview $user | grep -o '"hot_keys":\[\]'
@@ -43,6 +44,6 @@ func TestDocumentedPermissionProceduresRunAsWritten(t *testing.T) {
 	}, "\n"))
 	requireInOrder(t, output,
 		"OK", "NOPERM No permissions to access a key: '{show:1}:available'", "onetrip_info{",
-		"NOPERM No permissions to access a key: '{cart:17}:secret'", "OK", "committed", "aborted", `"name":"cart:17"`,
+		"NOPERM No permissions to access a key: '{cart:17}:secret'", "OK", "committed", "aborted", "NOPERM No permissions to resolve", `"name":"cart:17"`,
 		`"hot_keys":[]`, "user carts has the role read-write", `"hot_keys":[]`, "user prometheus has the role monitor")
 }
