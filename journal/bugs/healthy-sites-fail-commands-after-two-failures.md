@@ -40,7 +40,26 @@ A read that was too late for its repetition got `-NOQUORUM` too. The history fit
 
 **Test.** `router.TestRepeatedReadThatRunsOutOfTimeGetsOverloaded`.
 
+## A transaction whose offer timed out blamed the majority
+
+**Symptom.** At 7bef6b06, with local reads, a pipelined transaction in Milan got `-NOQUORUM` after 1.79 s, while a node in Ireland was paused. Slots were moving, but not its two.
+Other clients used its keys meanwhile, so no suspended proposal blocked them. One of its partitions was failing over, and another transaction on the same two took 1.8 s in Tokyo.
+Milan's node of that partition was probably starved too, since its other partition dropped it although it was not paused.
+
+**Cause.** A replica returns a piece after five rounds without its partner's offer, with `-NOQUORUM` as the reply if it cannot run again. The router sends it again once its flow has drained.
+From 1.7 s on, the replica on another node refuses it as too late, and the router replaced that `-OVERLOADED` by the earlier `-NOQUORUM`. From 1.9 s on, the router refused it in the same way.
+The logs name no refusal, so this path is an inference from the code and the time. The node simulator shows both variants.
+
+**Fix.** If the client's site serves every participant, both when a piece is returned and when it is too late, the reply is `-OVERLOADED`. So is that of the requests that have waited behind it.
+The transaction is still refused, since a later start would risk `-UNKNOWN`. The cost is one comparison for each reply.
+
+**Tests.** `nodesim.TestCartsWhoseOffersTimeOutGetOverloaded` cuts the link between two partners at one site, and had 20 `-NOQUORUM` in 20 carts. `router.TestLateReturnedTransactionGetsNoQuorumOnlyIfAParticipantDidNotServe` has the outages too.
+
+**Failed attempts.** Pauses alone gave no such refusal in about 100 simulated seeds. Those had one or two failovers of the partner, combined with jitter, a backlog of its carts with a third partition, that partition's outage, or local reads.
+So why the offer was late in that run is unknown. Rule X1 delays it until the earlier epoch is stable, but suspension bounds that to about a second after the failover.
+
 ## What remains
 
-The checker's default schedule passed at 1895d4e0. At 7bef6b06 its run with local reads had one violation. A transaction in Milan got `-NOQUORUM` after 1.8 s, while a node in Ireland was paused and slots were moving.
-The checker's timers were up to 132 ms late in that round, on four cores. That refusal is not traced, and has no test.
+A run at b3eae2bc, on five cores of which one also ran a compiler, had 33 violations with local reads. In the one round that was examined, transactions on hot keys already took 2 s before two sites were paused.
+With the failover, the writes behind them got `-UNKNOWN`, and reads `-NOQUORUM`. That matches the [backlog of row O4](carts-get-noquorum-with-a-majority.md#what-remains), which has expected failures.
+In a rolling restart of that run, replicas stood by as slow, and healthy sites had errors too. Those are not traced.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type flow struct {
 	linkWaitStart time.Duration
 	// A request that is submitted before overloadEnd may wait behind one that a replica has returned with ReplyOverloaded.
 	overloadEnd time.Duration
+	// One that is submitted before partnerDelayEnd may wait behind a piece that was returned although its participants served.
+	partnerDelayEnd time.Duration
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
@@ -205,6 +208,9 @@ func (c *core) dispatchRequest(r *request) {
 
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
+	if r.state != stateOutstanding && c.isDelayedByPartner(r) && c.isTooLateToStart(&r.task) && bytes.Equal(reply.Data, ReplyNoQuorum.Data) {
+		reply = ReplyOverloaded
+	}
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown && !r.transaction.hasOutcome() {
 		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
@@ -260,7 +266,7 @@ func (c *core) receiveReply(r *request, reply Reply) {
 		c.receiveReturnedRequest(r, reply)
 		return
 	}
-	if reply.Outcome == replica.OutcomeOverloaded && c.isLateAfterWaiting(r) {
+	if reply.Outcome == replica.OutcomeOverloaded && c.isLateAfterWaiting(r) && !c.isDelayedByPartner(r) {
 		if reply = r.getRouteRefusal(); r.wasReturned() {
 			reply = r.getReturnRefusal()
 		}

@@ -1,6 +1,9 @@
 package router
 
 import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
@@ -21,7 +24,27 @@ func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	if r.flow.overloadEnd = 0; r.refusalData == string(ReplyOverloaded.Data) {
 		r.flow.overloadEnd = c.now + RequestTimeout - MinExecutionTime
 	}
+	if r.transaction != nil {
+		if r.flow.partnerDelayEnd = 0; c.isServedAtOwnSite(r) {
+			r.flow.partnerDelayEnd = c.now + RequestTimeout - MinExecutionTime
+		}
+	}
 	c.advanceFlow(r.flow)
+}
+
+// isDelayedByPartner reports whether r may have waited for a partner that was slow to offer, as after a failover with a backlog (rule X1).
+// If r is then too late to start, it gets ReplyOverloaded, since no partition has lacked a majority.
+func (c *core) isDelayedByPartner(r *request) bool {
+	return r.flow.partnerDelayEnd != 0 && r.submitTime < r.flow.partnerDelayEnd && c.isServedAtOwnSite(r)
+}
+
+// isServedAtOwnSite reports whether this site serves the partition of r, and each participant if r is a piece.
+func (c *core) isServedAtOwnSite(r *request) bool {
+	isUnserved := func(partition placement.PartitionID) bool { return !c.getOwnSiteRoute(partition).isServing(partition) }
+	if r.transaction != nil {
+		return !slices.ContainsFunc(r.operation.Participation.Partitions, isUnserved)
+	}
+	return !isUnserved(r.flow.key.partition)
 }
 
 // unblockStaleReads refuses the returned requests ahead of a stale read that is about to expire, since that needs no serving replica.
