@@ -15,16 +15,29 @@ There is no `WATCH`, `STALEGET`, listing, consumer group, wipe or node removal.
 The first version had one fixed mix. In 15 seeds on 05be01f4 it showed wrong token repeats, reordered messages and differing replicas, but no anomaly of `MGET`: each run had its first transaction at once.
 Each seed now draws its proportions, and a third have no transaction across slots for 10 s.
 
-| Fix that was reverted | Result |
-| --- | --- |
-| Pages of a moving slot (L1) | Both of two seeds with a resize, the first included, through the check of declared access. Without that check, none of 12 |
-| Order of an `-UNKNOWN` write (L2) | One seed of 37, in which a read overtook the write. They were chosen for a resize, or for a leader and a paused partition |
-| Index rows of long keys (C1) | One of six seeds, by the digests |
-| Dependent reads during a resize (C2) | Not found in 12 seeds with a resize. Its crash needs two threads, and the simulator has one |
-| `MGET` before the first transaction (W1) | Three of 17 seeds had a cycle. Of 37 others, five had a cycle, and one the refusal |
-| Repeats of a token (W3), on 05be01f4 | Nearly every seed had another count of `PUBLISH`, and one a commit after the error of a limit |
+| Fix that was reverted | First version of the load | All generated checks, with the runs of reads |
+| --- | --- | --- |
+| Pages of a moving slot (L1) | Both of two seeds with a resize, the first included, through the check of declared access. Without that check, none of 12 | Found by seed 1, through declared access |
+| Order of an `-UNKNOWN` write (L2) | One seed of 37, in which a read overtook the write. They were chosen for a resize, or for a leader and a paused partition | **Not found** by 12 seeds with a paused partition, or by 1,000 of `TestRandomFaultsWithDeadlines`. The origin's check of its own proposals and the read's two checks were reverted, but not rule 22 |
+| Logged inputs in a salvage (L4) | See [the backup check](backup-check.md) | Found by seed 1 of the backups, not by seed 3 |
+| Index rows of long keys (C1) | One of six seeds, by the digests | Seeds 1, 3 and 6 of six fail the check of the digests |
+| Dependent reads during a resize (C2) | Not found in 12 seeds with a resize. Its crash needs two threads, and the simulator has one | Found by seed 14, one of 15 with a resize and runs of reads: an `MGET` saw its connection's later `INCR`. **Seed 1 passes** |
+| Limit on the matching of a script's keys (C3) | | Found by three requests of `test/cost` |
+| `MGET` before the first transaction (W1) | Three of 17 seeds had a cycle. Of 37 others, five had a cycle, and one the refusal | Found by seed 1, with no read watched at any time, which is a wider fault than the original |
+| Repeats of a token (W3) | On 05be01f4, nearly every seed had another count of `PUBLISH`, and one a commit after the error of a limit | The count of `PUBLISH` is found by seed 1. The limits were not reverted |
+| Channels in `onetrip_exec`, in general, and of `SPUBLISH` (S2) | | Each of the three is found by the default seeds of `TestEveryCommandNeedsTheSamePermissionsInEveryForm`. It has no subscription and no second user's token |
+| Permissions after a wait; the cursor `+` (W11) | | `TestEveryBlockingCommandIsAlikeAfterItsWait` finds the first by default, and the second only with more seeds (`-form-seeds 12`) |
+| Deferred writes and merged reads of [long chains](../bugs/chained-reads-are-refused.md) | | **Not found** by three seeds with runs of up to 48 reads. That bug needed about 200 pairs |
 
-Several fixes were reverted in one build. At least one failure of each row was attributed by its message or cycle.
+For the first version, several fixes were reverted in one build, and at least one failure of each row was attributed by its message or cycle. For the last column each was reverted alone.
+
+## Runs of reads
+
+The first version used 12 slots, so a resize rarely moved one under a pipelined read. Two thirds of the seeds now add pipelines of overlapping `MGET`s and then `INCR`s on 512 further slots. The other seeds are unchanged.
+Seed 3, with runs of up to 48, deferred 333 writes behind a long chain. Two seeds without runs deferred one each. Seed 1 has runs of up to 12, and deferred one.
+
+The revert of C2 lets `completeRead` answer a derived task outside the lock, as the original code did. With only the calls of `routeTaskAgain` reverted, two of six seeds panic instead.
+A build overlay does not reach the probe of `test/cost`: with one, and then with the same edit in the same tree, the test passed. It failed in a fresh copy. Probably the coverage tool read the original file, and the build cache kept that result.
 
 ## New finds
 
