@@ -380,7 +380,7 @@ var protocolMutations = []mutation{
 		"cmp.Compare(a.index, b.index)", "cmp.Compare(a.index, a.index)",
 		"frontend/router.TestMovedOperationsFollowEarlierOnesInOrder"},
 	{"rule 13: an overtaken read is sent again", "frontend/router/hold_multislot.go",
-		"t.index < r.index", "false",
+		"max(t.index, t.mergedIndex) < r.index", "false",
 		"frontend/router.TestOvertakenReadIsRefused"},
 	{"rule 13: an operation is sent behind an unknown write", "frontend/router/flow.go",
 		"c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)", "c.recordUnknownWrite(r.flow.key.session, &r.task, r.index)",

@@ -6,18 +6,18 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Row | State | Entries | What remains |
 | --- | --- | --- | --- |
 | L1 | Fixed | [writes-overtake-copied-pages](writes-overtake-copied-pages.md) |  |
-| L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md), [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) | Only under clock faults: a frozen middle node, or a later command's clock that is behind |
-| L3 | Partly | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | If 05be01f4 runs on both directories, and the vote of a node without replicas |
-| L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A crash within about 25 ms and a sync of the reply |
-| L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | A long token whose slot moves between two faults of most clocks |
-| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. No fix exists if a pipeline repeats a token; one design for the rest is unbuilt |
+| L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md), [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) | A later write whose protocol clock is behind |
+| L3 | Partly | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | If 05be01f4 runs on both directories |
+| L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A power loss before the sync of a transaction that the lost partition has acknowledged, and cluster version 1 |
+| L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | A token whose slot moves after a second fault of most clocks |
+| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. Two prototypes failed; any fix must replicate each refused token |
 | L7 | Fixed | [closed-waiter-pops-member](closed-waiter-pops-member.md) |  |
 | L8 | Fixed † | [backup-lacks-change-log-or-setting](backup-lacks-change-log-or-setting.md) |  |
 | L9 | Fixed | [trust-disk-accepts-overwritten-files](trust-disk-accepts-overwritten-files.md) |  |
 | L10 | Fixed † | [lexical-range-selects-wrong-members](lexical-range-selects-wrong-members.md) |  |
 | L11 | Fixed † | [refund-is-dropped](refund-is-dropped.md) |  |
 | L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists |
-| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a repeated cut, a link failure during it, and `restore --until` |
+| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a freeze during a cut, cluster version 1, and `restore --until` |
 | C1 | Fixed † | [long-key-deadline-halts-replicas](long-key-deadline-halts-replicas.md) | The runbook was not tried on a replica that had halted |
 | C2 | Fixed | [divided-read-crashes-router](divided-read-crashes-router.md) |  |
 | C3 | Fixed † | [uncharged-work-stalls-partition](uncharged-work-stalls-partition.md), [wide-blocking-read-stalls-replica](wide-blocking-read-stalls-replica.md), [subscriber-patterns-stall-publishers](subscriber-patterns-stall-publishers.md) |  |
@@ -40,9 +40,9 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | W13 | Fixed | [one-wrong-clock-delays-holds](one-wrong-clock-delays-holds.md) |  |
 | W14 | Fixed † | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) | `STALEGET` stays the weak read |
 | S1 | Fixed | [removed-user-keeps-open-access](removed-user-keeps-open-access.md), [removed-authority-keeps-connections](removed-authority-keeps-connections.md) |  |
-| S2 | Partly † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) | The abort of a known token, which cannot be fixed while the reply is `aborted` |
+| S2 | Partly † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) | The token of a write without keys |
 | S3 | Fixed | [diagnostics-show-secrets](diagnostics-show-secrets.md), [removed-node-keeps-log](removed-node-keeps-log.md) |  |
-| S4 | Partly | [crash-loses-audit-records](crash-loses-audit-records.md), [diagnostics-show-secrets](diagnostics-show-secrets.md), [log-queue-loses-audit-records](log-queue-loses-audit-records.md) | A standard error that is not drained |
+| S4 | Fixed | [crash-loses-audit-records](crash-loses-audit-records.md), [diagnostics-show-secrets](diagnostics-show-secrets.md), [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |  |
 | O1 | Fixed | [protocol-clocks-return-slowly](protocol-clocks-return-slowly.md) |  |
 | O2 | Fixed | [key-stays-refused-after-fault](key-stays-refused-after-fault.md) |  |
 | O3 | Partly | [partner-outage-spreads](partner-outage-spreads.md) | Reads of several keys, and a blocked key in a fenced batch |
@@ -56,13 +56,13 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | R1 | Fixed | [node-is-ready-during-restore](node-is-ready-during-restore.md), [status-misreports-replicas](status-misreports-replicas.md), [script-error-counts-as-refusal](script-error-counts-as-refusal.md) |  |
 | R2 | Partly | [systemd-unit-disables-local-reads](systemd-unit-disables-local-reads.md), [read-only-transaction-is-not-local](read-only-transaction-is-not-local.md) | Read-only transactions across partitions |
 | R3 | Partly | [waiters-are-overtaken-or-late](waiters-are-overtaken-or-late.md) | The scripts pass. Wake-ups beyond 1,000 remote keys |
-| R4 | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) | Mostly new features |
+| R4 | Partly † | [parts-of-libraries-fail](parts-of-libraries-fail.md) | Three calls need a new feature or a change of their library, and workers exit during an outage |
 | R5 | Fixed † | [documented-recipes-go-wrong](documented-recipes-go-wrong.md), [stream-entry-at-its-limit-is-refused](stream-entry-at-its-limit-is-refused.md), [limits-refuse-documented-commands](limits-refuse-documented-commands.md) |  |
 | R6 | Fixed † | [status-page-is-untrue](status-page-is-untrue.md) |  |
 | T1 | Open |  | Seed 21 has no valid result: four scenarios met ports in use on a host whose ephemeral range overlaps them. In `maintenance`, 41 commands at one node lost their connection during a resize, which is not traced |
 | T2 | Fixed | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries are gone. The error that they hid did not recur |
 | T3 | Fixed | [raised-bounds](../reviews/raised-bounds.md) | The bounds were confirmed by reading |
-| T4 | Partly | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) | L3 with 05be01f4 on both directories, and some variants of other known issues, have no test |
+| T4 | Fixed | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) |  |
 | T5 | Partly | [raised-bounds](../reviews/raised-bounds.md) | `TestSiteReturnsAtPeakWithoutAffectingOtherSites` |
 
 ## Later finds
@@ -94,7 +94,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | node-redis's prefix disables a `CHECK` | Fixed | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
 | `TOKEN ... EX` is shortened by wrong clocks | Fixed as far as L5 is † | [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |
 | Scripts of a burst share `TIME` | Fixed † | [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) |
-| node-redis loses its shard channels | Partly | [node-redis-cluster-loses-shard-channel](node-redis-cluster-loses-shard-channel.md) |
+| node-redis loses its shard channels | Fixed | [node-redis-cluster-loses-shard-channel](node-redis-cluster-loses-shard-channel.md) |
 | Workers exit during an outage | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) |
 | A pipeline of holds and carts is refused | Fixed | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
 | Short pauses refuse pipelined scripts | Fixed | [carts-get-noquorum-with-a-majority](carts-get-noquorum-with-a-majority.md) |
@@ -120,15 +120,38 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: guarded long scripts were refused | Fixed | [burst-of-long-scripts-stalls-partition](burst-of-long-scripts-stalls-partition.md) |
 | Tests ran out of port blocks | Fixed | [tests-exhaust-port-blocks](tests-exhaust-port-blocks.md) |
 | The test of the prediction measured the host | Fixed | [prediction-test-measures-host-delay](prediction-test-measures-host-delay.md) |
-| Sidekiq loses jobs with one due time | Partly † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
+| Sidekiq loses jobs with one due time | Fixed by a refusal † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
 | rq's transactions exceed the limits | Partly † | [rq-exceeds-transaction-limits](rq-exceeds-transaction-limits.md) |
-| Regression: `EXISTS` before `SUNION` is refused | Partly | [exists-before-sunion-is-refused](exists-before-sunion-is-refused.md) |
-| Regression: chained reads and writes are slow | Partly | [chained-reads-are-refused](chained-reads-are-refused.md) |
+| Regression: `EXISTS` before `SUNION` is refused | Fixed | [exists-before-sunion-is-refused](exists-before-sunion-is-refused.md) |
+| Regression: chained reads and writes are slow | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
 | rq fails a job with about 75 dependents | Open | [rq-restarts-enqueueing-dependents](rq-restarts-enqueueing-dependents.md) |
-| `restore --until` has a later write | Open | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
-| The queue of log lines loses audit records | Open | [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |
-| A suspended piece refuses all writes after a reboot with late clocks | Open | [suspended-piece-refuses-writes-after-late-clocks](suspended-piece-refuses-writes-after-late-clocks.md) |
+| `restore --until` has a later write | Partly: it can lack an earlier one instead | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
+| The queue of log lines loses audit records | Fixed | [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |
+| A suspended piece refuses all writes after a reboot with late clocks | Fixed | [suspended-piece-refuses-writes-after-late-clocks](suspended-piece-refuses-writes-after-late-clocks.md) |
 | Regression: the first upgraded node makes others refuse reads | Open | [first-upgraded-node-refuses-reads](first-upgraded-node-refuses-reads.md) |
 | Regression: retries are refused on long, lossy links | Open; the fix stays, since the old bug lost writes | [wider-margin-refuses-retries](wider-margin-refuses-retries.md) |
-| Suspected regression: more `-UNKNOWN` in a severe overload | Open; likewise | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
-| A read is refused for an unknown write that never was | Open, without a test | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
+| Suspected regression: more `-UNKNOWN` in a severe overload | Partly: three causes are fixed, but its script still failed 2 of 5 runs on a busy machine | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
+| A read is refused for an unknown write that never was | Fixed | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
+| Regression: `KEYS` omitted live keys after a `WATCH` | Fixed | [keys-omits-live-keys-after-watch](keys-omits-live-keys-after-watch.md) |
+| A cart is reordered at shard addresses | Partly: unrecognized clients remain | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| `-CROSSSLOT` kept a script's writes | Fixed † | [crossslot-script-keeps-writes](crossslot-script-keeps-writes.md) |
+| A cart's seats get different deadlines | Partly † | [cart-seats-get-different-deadlines](cart-seats-get-different-deadlines.md) |
+| The first transaction after a wrong boot ends a partner's holds | Partly † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| `RENAME` into a partition with a later time ended its key | Fixed by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| `KEYS` omits holds while partitions disagree | Partly † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| A malformed page restarts its node indefinitely | Partly: not if every replica has it | [malformed-page-restarts-node](malformed-page-restarts-node.md) |
+| A resumed import adopted freed pages | Fixed † | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
+| A restore before the finalization dropped a refund to a fraction | Fixed by a refusal | [refund-is-dropped](refund-is-dropped.md) |
+| A tie of digests named the intact site | Fixed | [digest-tie-names-intact-site](digest-tie-names-intact-site.md) |
+| The earlier binary broke a restore that it resumed | Fixed | [earlier-binary-breaks-restore](earlier-binary-breaks-restore.md) |
+| A large cache exhausted `vm.max_map_count` | Fixed | [cache-exhausts-map-count](cache-exhausts-map-count.md) |
+| A salvage lacked the writes above a piece that was not suspended yet | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
+| Healthy sites fail commands after two failures | Partly | [healthy-sites-fail-commands-after-two-failures](healthy-sites-fail-commands-after-two-failures.md) |
+| Regression: a slot move refused a preliminary read | Fixed | [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) |
+| Transactions were refused after late clocks under local reads | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
+| Regression: a pipeline of changed reads stalled its node | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
+| Regression: a write behind a long chain was refused on long links, or during a move | Fixed | [write-behind-long-chain-is-refused](write-behind-long-chain-is-refused.md) |
+| Regression: valkey-glide's `ONCE` was reordered during an upgrade | Fixed | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| Regression: other programs' members were taken for Sidekiq's jobs | Fixed † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
+| A joining node ignored the token rules of restricted users | Fixed | [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) |
+| Staggered failures refuse transactions | Open | [staggered-failures-refuse-transactions](staggered-failures-refuse-transactions.md) |
