@@ -173,6 +173,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the fixes in execution and storage](reviews/execution-and-storage-fixes.md)
 - [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
 - [Review of the seal conditions and the varying request timeout](reviews/failover-and-request-timeout.md)
+- [Review of the fixes for failovers, processor overload and late reads](reviews/failover-overload-and-late-reads.md)
 - [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
 - [Review of the fixes in the front end](reviews/front-end-fixes.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
@@ -541,6 +542,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A snapshot replaced a contradicting history](bugs/snapshot-replaces-contradicting-history.md)
 - [The recipe said "sold out" while seats were left](bugs/sold-out-with-seats-left.md)
 - [A staged snapshot keeps a removed replica's store locked](bugs/staged-snapshot-locks-store.md)
+- [Three failures in a row refuse transactions at healthy sites](bugs/staggered-failures-refuse-transactions.md)
 - [Stale keys survived two interrupted imports](bugs/stale-keys-survive-two-interruptions.md)
 - [A `STALEGET` made the write before it fail](bugs/stale-read-refuses-returned-write.md)
 - [`STALEGET` exceeds its limit on age](bugs/staleget-exceeds-age-limit.md)
