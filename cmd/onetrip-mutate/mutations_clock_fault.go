@@ -50,4 +50,7 @@ var clockFaultMutations = []mutation{
 	{"liveness: with local reads no clock steps to a partner's", "partition/transactions.go",
 		"> maxPartnerLead", "> 1000*maxPartnerLead",
 		"testing/nodesim.TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads"},
+	{"liveness: with local reads no clock steps to a suspended timestamp", "consensus/replica/partner_clock.go",
+		"maxLead = maxSuspendedLead", "maxLead = 1000 * maxSuspendedLead",
+		"testing/nodesim.TestSuspendedPieceOfLaterPartnerBlocksNoOtherTransactionWithLocalReads"},
 }

@@ -14,3 +14,18 @@ and with `max_clock_error` no clock stepped to a partner's. By reading, the cloc
 The transaction that causes the first step can be refused.
 
 **Test.** `nodesim.TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads`.
+
+## A restart after the step
+
+**Found by** a model that [tested the fix](../reviews/late-clock-and-token-fixes.md), on real processes.
+
+**Symptom.** Partition 1 of three rebooted with clocks two hours ahead, ran carts with partition 0, and was powered off. All nodes of partition 0, whose clocks were right, then restarted.
+Every `MSET` across the partitions 0 and 2 got `-NOQUORUM` until partition 1 returned, and so did the first `SET` in partition 0. That showed in 3 of 3 runs, and not with right clocks or without the fix above.
+
+**Cause.** Partition 0 had stepped, so its suspended pieces were two hours beyond its stored time bound. The restart undid the step. Each offer must exceed those pieces (rule X1), and with `max_clock_error` no clock stepped to one.
+
+**Fix.** With `max_clock_error`, a clock steps to a suspended timestamp that is over a minute ahead. A smaller lead is awaited, as after a reboot with late clocks. No message or execution changes.
+
+**Cost.** That restart no longer restores local reads while such a piece is suspended.
+
+**Test.** `nodesim.TestSuspendedPieceOfLaterPartnerBlocksNoOtherTransactionWithLocalReads`.

@@ -9,6 +9,10 @@ import (
 // partnerTimeDelay lets the peers' probes correct a clock first that is behind only at this node, as after a freeze.
 const partnerTimeDelay = 500 * time.Millisecond
 
+// maxSuspendedLead is the longest wait for a suspended timestamp under max_clock_error, with which a step turns local reads off.
+// It is the maximum age of the stored time bound, from which the clock continues after a reboot with earlier clocks.
+const maxSuspendedLead = time.Minute
+
 // clockSample is the time of a partner's offer, and that of its arrival. The zero value is no sample.
 type clockSample struct {
 	time       order.Timestamp
@@ -18,10 +22,13 @@ type clockSample struct {
 // TakePartnerTime returns a lower bound of a partner's protocol clock or a suspended timestamp, or zero. A transaction waits until each participant's
 // clock has reached its timestamp, so the driver should step a clock that is far behind.
 func (r *Replica) TakePartnerTime() order.Timestamp {
-	// Only a reboot with earlier clocks leaves a suspended proposal this far ahead, and each offer must exceed it (rule X1).
-	// With local reads the clock has stepped to the stored time bound, so offers wait for at most a minute.
-	if suspended := r.transactions.suspension.highestTimestamp; r.leases.maxClockError == 0 && r.IsServing() && r.now.Timestamp != 0 &&
-		suspended.Sub(r.now.Timestamp) > r.limits.GetMaxRequestTimeout() {
+	maxLead := r.limits.GetMaxRequestTimeout()
+	if r.leases.maxClockError != 0 {
+		maxLead = maxSuspendedLead
+	}
+	// Each offer must exceed a suspended timestamp (rule X1). That is this far ahead only after a reboot with earlier clocks,
+	// or a restart that has undone a step to a partner's clock.
+	if suspended := r.transactions.suspension.highestTimestamp; r.IsServing() && r.now.Timestamp != 0 && suspended.Sub(r.now.Timestamp) > maxLead {
 		return suspended
 	}
 	sample := r.transactions.partnerClock

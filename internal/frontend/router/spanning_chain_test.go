@@ -45,10 +45,17 @@ func listSeparateTransactions(later ...string) []string {
 
 func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
 	s := newSlotScript(t)
-	s.submitLines(slices.Repeat([]string{chainRead}, chainLength)...)
+	s.submitLines(append(slices.Repeat([]string{chainRead}, chainLength-1), "EXISTS d b")...)
 	s.expectSent(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength)...)
 	s.sent[0].done(ReplyChanged)
 	s.expectSent("[0:b]", "[1:d]")
+	for _, watch := range s.sent[1:firstMergedPiece] {
+		watch.done(ReplyChanged)
+	}
+	s.expectSent()
+	s.answerMergedRead(formatChainReply())
+	s.expectReply("EXISTS d b", ":1")
+	s.expectIdle()
 }
 
 func TestWriteWaitsForAReadBehindALongChainOfTransactions(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -35,5 +36,32 @@ func TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads(t *testing.T)
 		_, err := p.Sites[0][0].GetAdminClient().AcceptTime(t.Context())
 		testutil.RequireNoError(t, err)
 		requireTransactions("sold")
+	})
+}
+
+// Partition 0 steps to the clocks of partition 1, and suspends a piece with such a timestamp. Its restart undoes the step.
+func TestSuspendedPieceOfLaterPartnerBlocksNoOtherTransactionWithLocalReads(t *testing.T) {
+	runProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
+		p.scenario.MaxClockError = time.Millisecond
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		for _, machines := range p.Sites {
+			machines[1].PowerOff()
+		}
+		for _, machines := range p.Sites {
+			machines[1].SetClockSkew(2 * time.Hour)
+			machines[1].Start()
+		}
+		time.Sleep(settlingDuration)
+		transaction := []any{"MSET", partitionTags[0], 1, partitionTags[1], 1}
+		p.waitForReply(p.Sites[0][0], "OK", transaction...)
+		p.blockKey(partitionTags[0], transaction...)
+		for _, machines := range p.Sites {
+			machines[0].Kill()
+		}
+		for _, machines := range p.Sites {
+			machines[0].Start()
+		}
+		time.Sleep(settlingDuration)
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", listKeysInSlots(1, slotmap.SlotCount/3-1)[0], 1, partitionTags[2], 1)
 	})
 }
