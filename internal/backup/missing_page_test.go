@@ -60,3 +60,18 @@ func TestCollectionWithoutAPageIsReportedAndNotRestored(t *testing.T) {
 	target.waitForPageSweep()
 	requireEqualLines(t, target.exportLines(""), []string{intactLine})
 }
+
+func TestRestoreResumedAfterItsLastRowReportsOmittedCollection(t *testing.T) {
+	runInParallel(t)
+	source, target, directory := startCluster(t, 1), startCluster(t, 1), t.TempDir()
+	source.runExecutable(0, "import", "--input", writeInput(t, buildSetLine("incomplete", "member", pagedMemberCount)))
+	source.deleteRows(source.listRowDeletions(rowformat.RowPage)[:1])
+	source.runExecutable(0, "backup", "--output", directory)
+	connected, err := connectCluster(t.Context(), target.getOptions(0))
+	testutil.RequireNoError(t, err)
+	target.cancelBefore(func(recordedRequest) bool {
+		j, err := connected.loadJob(t.Context(), restoreJobName)
+		return err == nil && j.Progress.IsLoaded
+	}, bindRestore(directory))
+	requireContains(t, target.runExecutable(1, "restore", "--input", directory), "resuming", `which a restore omits: ["incomplete"]`)
+}

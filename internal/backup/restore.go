@@ -64,7 +64,10 @@ func (b *storedBackup) runRestore(ctx context.Context, options Options) (*Manife
 	}
 	manifest, r := b.Manifest, &restoreRun{storedBackup: b, cluster: c}
 	if err = r.acquireJob(ctx); err == nil {
-		err = r.runJob(ctx)
+		wasLoaded := r.job.Progress.IsLoaded
+		if err = r.runJob(ctx); err == nil && wasLoaded { // runJob has read no file, and checkCollections needs the result.
+			err = b.checkFiles(ctx, c.Progress)
+		}
 	}
 	switch {
 	case errors.Is(err, command.ErrRunSuperseded):

@@ -8,4 +8,6 @@
 
 **Fix.** The advice covers the padding, which is never touched. 256 segments now add 2 entries, or 34 if they are preallocated in batches. The resident size of 512 segments stayed 1,033 MiB, with 1,024 MiB in huge pages.
 
+**What remains.** After segments were replaced in random order, 256 of them had 123 to 137 entries. At that ratio the limit is reached at about 256 GiB.
+
 **Test.** `rowtable.TestHugePageDoesNotSplitItsRegion`.

@@ -16,12 +16,14 @@ Interrupted 6 s later, it wrote most pages again, and its nodes restarted in the
 - Cluster version 1 cannot change execution, so its coordinator proposes no sweep of staged pages. A coordinator that runs 05be01f4 still does.
 - `check-backup` compares each collection's page count with the pages of its file, also after the changes of `--follow`. It names the keys that lack any, and exits 1.
 - `restore` omits those collections, restores all other keys, names the omitted ones and exits 1. A refusal would have made the whole backup unusable.
+  A restore that was resumed after its last row read no file, so it exited 0 without naming them, as a model that tested this fix found. It now checks the files once it has admitted clients.
 
 A restore and a slot move adopt no staged pages. The pages of a restore have no garbage row before their record, so no sweep frees them. A move copies a staging row with its count, and the check then runs at the destination.
 
 **Cost.** One row read for each imported collection with pages. Under cluster version 1, the pages of an abandoned import stay until the finalization.
 Pages that the resumed run wrote after their staging row was swept have no owner, and are never freed. A page does not name its key, so its write cannot check that row.
+The tool cannot stage them again either: it cannot tell them from the pages of a record that was adopted and then renamed, which the sweep would free. Expected failure: `backup.TestPagesWrittenAfterTheirStagingRowWasSweptAreFreed`.
 
 **Not fixed.** If all replicas lack a page that a committed write needs, [no node stays up](malformed-page-restarts-node.md) for a salvage.
 
-**Tests.** `command.TestImportAdoptsOnlyPagesThatAreAllStaged`, `command.TestStagedPagesAreKeptUnderClusterVersion1`, `backup.TestImportStartsAnewAfterItsStagedPagesWereFreed` and `backup.TestCollectionWithoutAPageIsReportedAndNotRestored`.
+**Tests.** `command.TestImportAdoptsOnlyPagesThatAreAllStaged`, `command.TestStagedPagesAreKeptUnderClusterVersion1`, `backup.TestImportStartsAnewAfterItsStagedPagesWereFreed`, `backup.TestCollectionWithoutAPageIsReportedAndNotRestored` and `backup.TestRestoreResumedAfterItsLastRowReportsOmittedCollection`.

@@ -14,3 +14,5 @@ Otherwise the store opens again. The file `DAMAGED` would not do: a bug that cor
 **Test.** `statemachine.TestMalformedPageFailsOnlyTheNextOpen`.
 
 **At every replica.** With [pages missing at all three replicas](import-adopts-freed-pages.md), 44 restarts in 20 s quarantined nothing. `backup --salvage` exited 1 with "connection refused", since no node stayed up.
+A fix was not attempted. The node would have to stay up without that replica, and its store alone lacks the writes since its last checkpoint, so a whole salvage also needs a replay that ends before the failing write.
+Expected failure: `backup.TestSalvageHasOtherKeysIfEveryReplicaLacksAPage`.
