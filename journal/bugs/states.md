@@ -140,11 +140,11 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | `RENAME` into a partition with a later time ended its key | Fixed by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | `KEYS` omits holds while partitions disagree | Partly † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | A malformed page restarts its node indefinitely | Partly: not if every replica has it | [malformed-page-restarts-node](malformed-page-restarts-node.md) |
-| A resumed import adopted freed pages | Fixed † | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
+| A resumed import adopted freed pages | Fixed †; its later pages can stay unfreed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | A restore before the finalization dropped a refund to a fraction | Fixed by a refusal | [refund-is-dropped](refund-is-dropped.md) |
 | A tie of digests named the intact site | Fixed | [digest-tie-names-intact-site](digest-tie-names-intact-site.md) |
 | The earlier binary broke a restore that it resumed | Fixed | [earlier-binary-breaks-restore](earlier-binary-breaks-restore.md) |
-| A large cache exhausted `vm.max_map_count` | Fixed | [cache-exhausts-map-count](cache-exhausts-map-count.md) |
+| A large cache exhausted `vm.max_map_count` | Fixed up to about 256 GiB | [cache-exhausts-map-count](cache-exhausts-map-count.md) |
 | A salvage lacked the writes above a piece that was not suspended yet | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
 | Healthy sites fail commands after two failures | Partly | [healthy-sites-fail-commands-after-two-failures](healthy-sites-fail-commands-after-two-failures.md) |
 | Regression: a slot move refused a preliminary read | Fixed | [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) |
@@ -155,3 +155,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: other programs' members were taken for Sidekiq's jobs | Fixed † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
 | A joining node ignored the token rules of restricted users | Fixed | [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) |
 | Staggered failures refuse transactions | Open | [staggered-failures-refuse-transactions](staggered-failures-refuse-transactions.md) |
+| Regression: a resumed restore did not name omitted collections | Fixed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
