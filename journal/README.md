@@ -179,10 +179,12 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
+- [Review of the step to a partner's clock, and of two refusals](reviews/late-clock-and-token-fixes.md)
 - [Review of the fixes for libraries, and of five earlier commits](reviews/library-fixes.md)
 - [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
+- [Test of the fixes for missing pages, restore versions, digest ties and mappings](reviews/missing-pages-and-restore-versions.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)
 - [Review of the fixes of salvage, change logs, import and disk proofs](reviews/operator-tool-fixes.md)
