@@ -362,6 +362,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A mutation survives now and then](bugs/intermittent-mutation.md)
 - [At shard addresses, ioredis ran `EXEC` without its `WATCH` on a healthy site](bugs/ioredis-exec-misses-watch.md)
 - [ioredis loses its subscriptions after an outage](bugs/ioredis-loses-subscription-after-outage.md)
+- [A node that has not joined applies the limits of cluster version 1](bugs/joining-node-applies-version-1-limits.md)
 - [A joining node panicked](bugs/joining-node-panics.md)
 - [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)

@@ -156,3 +156,5 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A joining node ignored the token rules of restricted users | Fixed | [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) |
 | Staggered failures refuse transactions | Open | [staggered-failures-refuse-transactions](staggered-failures-refuse-transactions.md) |
 | Regression: a resumed restore did not name omitted collections | Fixed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
+| Regression: a restart after a step to a partner's clock refused transactions | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
+| A joining node applies the limits of cluster version 1 | Open | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
