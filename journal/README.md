@@ -212,6 +212,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the compaction fix, change files and object reuse](reviews/storage-and-reuse.md)
 - [Review of streams, pub/sub and keyspace notifications](reviews/streams-and-pubsub.md)
 - [Suspected wrong answers that were none](reviews/suspected-wrong-answers.md)
+- [Review of the step to a suspended timestamp, offer timeouts and a late resumption](reviews/suspended-step-offer-timeouts-and-late-resumption.md)
 - [Targets, misses and earlier runs up to the third release](reviews/targets-and-earlier-runs.md)
 - [Review of the fix for times across partitions, and of two repairs](reviews/time-across-partitions.md)
 - [Review of token scopes, long tokens, `TIME` in scripts and the limits](reviews/token-scopes-and-script-time.md)
