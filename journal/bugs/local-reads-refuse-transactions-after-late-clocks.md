@@ -29,3 +29,17 @@ Every `MSET` across the partitions 0 and 2 got `-NOQUORUM` until partition 1 ret
 **Cost.** That restart no longer restores local reads while such a piece is suspended.
 
 **Test.** `nodesim.TestSuspendedPieceOfLaterPartnerBlocksNoOtherTransactionWithLocalReads`.
+
+## A suspended piece less than a minute ahead
+
+**Found by** a model that [tested the second fix](../reviews/suspended-step-offer-timeouts-and-late-resumption.md), on real processes.
+
+**Symptom.** The same sequence, with clocks 40 s ahead and a reboot of the healthy partitions. Every cart between those two got `-NOQUORUM` for the 13 s until partition 1 returned. It ran once.
+
+**Cause.** By reading, `Replica.TakePartnerTime` reports a suspended timestamp under `max_clock_error` only if its lead exceeds `maxSuspendedLead`, a minute.
+Each offer must still exceed that timestamp (rule X1), so transactions are refused until the clock is near it, for at most a minute.
+
+**State.** Open. No fix was attempted.
+
+**Test.** `nodesim.TestSuspendedPieceUnderAMinuteAheadBlocksNoOtherTransactionWithLocalReads` is an expected failure.
+Its control, `nodesim.TestSuspendedPieceBlocksNoOtherTransactionAfterARebootWithLocalReads`, has the same faults with right clocks.
