@@ -324,6 +324,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
 - [The first upgraded node makes other nodes refuse pipelined MGETs](bugs/first-upgraded-node-refuses-reads.md)
+- [A followed backup covers no time while one partition's clocks are far ahead](bugs/follower-covers-no-time-under-wrong-clocks.md)
 - [`backup --follow` waited indefinitely for nodes that were gone](bugs/follower-keeps-outdated-addresses.md)
 - [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
 - [The delegate of a frozen epoch looks delayed for good](bugs/frozen-delegate-looks-delayed.md)
@@ -436,6 +437,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A partner's outage spreads to unrelated keys](bugs/partner-outage-spreads.md)
 - [Parts of the listed libraries fail](bugs/parts-of-libraries-fail.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
+- [One paused partner node gives carts at its site `-NOQUORUM`](bugs/paused-partner-node-gives-noquorum.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
 - [A pipelined `EXEC` runs behind a failed `WATCH`](bugs/pipelined-exec-ignores-failed-watch.md)

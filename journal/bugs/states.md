@@ -148,7 +148,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A salvage lacked the writes above a piece that was not suspended yet | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
 | Healthy sites fail commands after two failures | Partly | [healthy-sites-fail-commands-after-two-failures](healthy-sites-fail-commands-after-two-failures.md) |
 | Regression: a slot move refused a preliminary read | Fixed | [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) |
-| Transactions were refused after late clocks under local reads | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
+| Transactions were refused after late clocks under local reads | Partly: for up to a minute behind a suspended piece | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
 | Regression: a pipeline of changed reads stalled its node | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
 | Regression: a write behind a long chain was refused on long links, or during a move | Fixed | [write-behind-long-chain-is-refused](write-behind-long-chain-is-refused.md) |
 | Regression: valkey-glide's `ONCE` was reordered during an upgrade | Fixed | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
@@ -158,3 +158,5 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a resumed restore did not name omitted collections | Fixed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | Regression: a restart after a step to a partner's clock refused transactions | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
 | A joining node applies the limits of cluster version 1 | Open | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
+| A paused partner node gives a false `-NOQUORUM` | Open | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
+| A follower covers no time under wrong clocks | Open | [follower-covers-no-time-under-wrong-clocks](follower-covers-no-time-under-wrong-clocks.md) |

@@ -38,3 +38,5 @@ The four new tests of 374d2981, df0f77e9 and 71e1a5d5 fail without their fixes. 
 
 - Mixed versions, slot moves, and a measurement of the protocol clocks for runaway steps. By reading, each step goes to a time that a clock has reached or a piece has.
 - By reading, a late resumption checks the files after the restore has finished. If that check is interrupted, a further run is refused, and only `check-backup` names the collections.
+
+Other models have since written an expected failure for each of the three, and traced them. The [known issues](../../docs/known-issues.md) name the tests.
