@@ -83,3 +83,11 @@ Each changed read behind a merged one listed its whole chain, of up to 8,192 rea
 The search now ends at the first read that is known to be ordered with a merged one, and records that in the reads that it has visited. The slowest `STALEGET` then took 0.03 s, and the pipelines had no error.
 
 **Test.** `router.TestChangedReadsBehindAMergedReadAllocateLinearMemory`.
+
+## Runs with the final bound
+
+At a load average of about 190 on 32 cores, the process test failed 6 of 9 runs. Its `SCAN` and `MGET` clients then took over 2 s too, and three unrelated fault tests failed in the same minutes.
+At 8e6ee16e it passed 6 of 6 runs on 11 cores, beside three other fault tests. `make test-all` now runs the packages that saturate every core before those that start clusters; the test itself is unchanged.
+
+A reviewer found that each changed read searched its whole chain under the router's lock, so 20,000 pipelined `MGET`s stalled their node for up to 2.2 s. A read now caches its merged read.
+`router.TestChangedReadsBehindAMergedReadAllocateLinearMemory` shows that.
