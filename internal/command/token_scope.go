@@ -44,7 +44,7 @@ func (p *program) serializeRetention(c *codec.Coder) {
 	}
 }
 
-// isWithinScope reports whether record applies to the program. A program without keys is within every scope.
+// isWithinScope reports whether record applies to the program. A write without keys is within the scope of its own first attempt, and of any abort.
 func (p *program) isWithinScope(record *rowformat.TokenRecord) bool {
 	if len(record.OwnerPatterns) == 0 || p.permissions.owner.Matches(record.Owner) {
 		return true
@@ -53,7 +53,10 @@ func (p *program) isWithinScope(record *rowformat.TokenRecord) bool {
 	if p.tokenScopeKey != nil {
 		keys = append(keys, p.tokenScopeKey)
 	}
-	return len(keys) == 0 || slices.ContainsFunc(keys, func(key []byte) bool { return matchAnyPattern(record.OwnerPatterns, key) })
+	if len(keys) == 0 {
+		return !record.HasReply() || p.isSingle(registry.OpcodeResolve) || p.matchesToken(record)
+	}
+	return slices.ContainsFunc(keys, func(key []byte) bool { return matchAnyPattern(record.OwnerPatterns, key) })
 }
 
 // selectRecord returns the record among those of a stored token that answers the program's write, or false if that may run.

@@ -1,11 +1,10 @@
 package command_test
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // The key of RESOLVE only names the slot, so an observer with key patterns can ask about a write of other keys that is in flight.
@@ -27,11 +26,19 @@ func TestRestrictedUserCannotUseUpTokenOfWriteWithoutKeys(t *testing.T) {
 	d.options.Permissions = command.NewKeyPermissions("carts", []string{"cart:*"})
 	d.runScript("ONCE order-1 INCR cart:{s} => :1")
 	d.options.Permissions = nil
-	d.runScript("ONCE order-2 PUBLISH sold:{s} 7 => :0")
-	knownissue.ExpectFailure(t, func() error {
-		if reply := d.runLine("ONCE order-1 PUBLISH sold:{s} 7"); reply != ":0" {
-			return fmt.Errorf("the PUBLISH replies %q, expected :0", reply)
-		}
-		return nil
-	})
+	d.runScript("ONCE order-1 PUBLISH sold:{s} 7 => :0")
+	d.runScript("RESOLVE sold:{s} order-1 0 => *2 committed :0")
+	if reply := d.runLine("ONCE order-1 PUBLISH sold:{s} 8"); !strings.Contains(reply, "already used") {
+		t.Errorf("another PUBLISH with that token replies %q, expected an error for the used token", reply)
+	}
+}
+
+func TestWriteWithoutKeysOfRestrictedUserRunsOnceUnderAnotherUser(t *testing.T) {
+	d := newDatabase(t)
+	d.options.Permissions = command.NewKeyPermissions("carts", []string{"cart:*"})
+	d.runScript("ONCE order-1 PUBLISH cart:{s} 7 => :0")
+	d.options.Permissions = nil
+	d.runScript("ONCE order-1 PUBLISH cart:{s} 7 => :0")
+	// A second execution would have added a record without a scope, which this write would match.
+	d.runScript("ONCE order-1 INCR wallet:{s} => :1")
 }

@@ -60,5 +60,8 @@ just before `reconfigure` added it therefore aborted any token in a cluster of v
 
 ## A write without keys
 
-**Open.** A model that reviewed the fix noted that a write without keys, such as `ONCE token PUBLISH`, is within every scope. So a restricted user's earlier write with that token still refuses it.
-No fix was attempted. `command.TestRestrictedUserCannotUseUpTokenOfWriteWithoutKeys` is expected to fail.
+**Found by** a model that reviewed the fix. A write without keys, such as `ONCE token PUBLISH`, was within every scope, so that a retry under another user found its record. A restricted user's earlier write with that token therefore refused it.
+
+**Fix.** Such a write is within the scope of another user's write only if it has that write's fingerprint, and so is its retry. An abort still applies to it. **Cost.** One more digest for such a write, if its token has a scoped record.
+
+**Tests.** `command.TestRestrictedUserCannotUseUpTokenOfWriteWithoutKeys` and `TestWriteWithoutKeysOfRestrictedUserRunsOnceUnderAnotherUser`.
