@@ -186,8 +186,13 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 
 // getKeyLimit returns the maximum number of the program's distinct keys, and the error for more.
 func (p *program) getKeyLimit() (keyCount int, err error) {
-	if p.isTransaction && !p.added.hasScript && version.GetActive() >= 2 {
-		return MaxTransactionKeys, errNamedKeyCount
+	if p.isTransaction && !p.added.hasScript {
+		if !version.IsActiveKnown() {
+			return MaxWriteKeys, errUnknownClusterVersion
+		}
+		if version.GetActive() >= 2 {
+			return MaxTransactionKeys, errNamedKeyCount
+		}
 	}
 	return MaxWriteKeys, errWriteKeyCount
 }

@@ -6,9 +6,13 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
+
+// errUnknownClusterVersion replaces a final error that only cluster version 1 gives, unless version.IsActiveKnown.
+var errUnknownClusterVersion = errors.New("NOQUORUM this node has not joined its cluster, whose version decides whether this command is valid" + resp.RefusalSuffix)
 
 // hashName ignores the letter case of name, which must not be empty.
 func hashName(name []byte) uint8 {
@@ -42,7 +46,14 @@ func CountSpecs() int { return len(specs) }
 // FindSpec returns the Spec of arguments[0], or Redis's error for an unknown command or a wrong
 // argument count.
 func FindSpec(arguments [][]byte) (*registry.Spec, error) {
-	return findSpecInVersion(arguments, version.GetActive())
+	isVersionKnown := version.IsActiveKnown()
+	spec, err := findSpecInVersion(arguments, version.GetActive())
+	if err != nil && !isVersionKnown {
+		if spec, err = findSpecInVersion(arguments, formats.MaxCluster); err == nil {
+			return nil, errUnknownClusterVersion
+		}
+	}
+	return spec, err
 }
 
 func findSpecInVersion(arguments [][]byte, clusterVersion formats.Cluster) (*registry.Spec, error) {
