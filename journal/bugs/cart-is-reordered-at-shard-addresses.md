@@ -15,8 +15,24 @@ In a rolling upgrade, node-redis did not reload, and still reordered 15 of 40 pi
 **Regression,** found by a model that reviewed the fix. An upgraded node also stopped refusing valkey-glide's bare `ONCE`, while nodes of the fourth release still showed several masters.
 In 15 of 100 pipelines it took effect after a later `SET`. That refusal is now as in the fourth release (`server.TestShardAddressRefusesOwnCommandsInEveryTopology`).
 
-**What remains.** A client without one of those names still has several masters. The node of the later write cannot know of the cart, so only a refusal of every command on several slots would protect it.
-That was not built. The released manual recommends `onetrip_exec` with `DisableIdentity` at shard addresses, so the upgrade would refuse all carts of such a program, even if it never pipelines a shared key.
-
 **Tests.** `clients.TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress` and `server.TestMisroutingLibraryIsShownOneMasterAtShardAddress`.
-`TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName` is expected to fail.
+
+## Clients without one of those names
+
+They still had several masters. The node of the later write cannot know of the cart, so a client must either have one master or run no command on several slots.
+
+**Fix.** From cluster version 2 on, each connection to a shard address has one of those. A connection that has sent `HELLO` or any library name is shown one master. That includes go-redis with `DisableIdentity`,
+which the released manual recommends with `onetrip_exec`. Its topology has only shard addresses, so it needs no other port. A connection without a handshake is still shown the owners of the slots,
+and gets `-CROSSSLOT` for a command or transaction on several slots, as from Redis Cluster. The topology waits for the finalization, since reloads from nodes of two releases would otherwise change the master each time.
+
+| Option | Why not |
+| --- | --- |
+| Refuse several slots for every unrecognized client | The released manual's program would lose all its carts at the upgrade |
+| One master for every client | No client could save the hop. `onetrip bench` and other tools read the owners of the slots from `CLUSTER SLOTS` |
+
+**Cost.** A client with a handshake takes the hop inside the site, and one client host uses one node, which changes if its source address does. A client without one must send commands on several slots to a client address.
+Each of its commands has its keys extracted and hashed once more. None of that was measured.
+
+**What remains.** A client with a handshake keeps several masters if it has them from before the finalization, from its configuration, or from another connection that sent none.
+
+**Tests.** `clients.TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName`, `server.TestOnlyClientWithoutHandshakeIsShownSeveralMasters` and `TestClientWithSeveralMastersIsRefusedCommandsOnSeveralSlots`.

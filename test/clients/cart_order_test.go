@@ -6,7 +6,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -20,16 +19,13 @@ func TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress(t *testing.T) {
 func TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName(t *testing.T) {
 	seed := startShardedCluster(t)
 	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
-	knownissue.ExpectIntermittentFailure(t, func() (err error) {
-		for index := 0; index < 20 && err == nil; index++ {
-			cart, seat := fmt.Sprint("{a}", index), fmt.Sprint("{b}", index) // slots 15495 and 3300, which have different masters
-			pipeline := client.Pipeline()
-			pipeline.FCall(t.Context(), "onetrip_exec", []string{cart, seat}, 3, "SET", 1, "held", 3, "SET", 2, "held")
-			pipeline.Set(t.Context(), seat, "sold", 0)
-			_, err = pipeline.Exec(t.Context())
-			testutil.RequireNoError(t, err)
-			err = checkValue(t, plain, seat, "sold")
-		}
-		return err
-	})
+	for index := range 20 {
+		cart, seat := fmt.Sprint("{a}", index), fmt.Sprint("{b}", index) // slots 15495 and 3300, which have different owners
+		pipeline := client.Pipeline()
+		pipeline.FCall(t.Context(), "onetrip_exec", []string{cart, seat}, 3, "SET", 1, "held", 3, "SET", 2, "held")
+		pipeline.Set(t.Context(), seat, "sold", 0)
+		_, err := pipeline.Exec(t.Context())
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, checkValue(t, plain, seat, "sold"))
+	}
 }

@@ -210,6 +210,9 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	if err == nil {
 		err = c.checkLibrary(spec)
 	}
+	if err == nil {
+		err = c.checkSlots(spec, arguments)
+	}
 	switch {
 	case err != nil && isHTTPRequest(arguments[0]):
 		c.isQuitting = true

@@ -135,7 +135,7 @@ func (c *connection) handleReset([][]byte) ([]byte, error) {
 
 func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 	updated := c.identity
-	if len(arguments) > 1 {
+	if updated.hasSentHello = true; len(arguments) > 1 {
 		if err := c.applyHelloArguments(&updated, arguments[1], arguments[2:]); err != nil {
 			return nil, err
 		}

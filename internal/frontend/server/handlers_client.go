@@ -17,7 +17,8 @@ type identity struct {
 	protocol                          resp.Protocol
 	name, libraryName, libraryVersion string
 	// account is nil before the login, and on a server without users.
-	account *security.Account
+	account      *security.Account
+	hasSentHello bool
 }
 
 var clientSubcommands = map[string]subcommand{

@@ -152,7 +152,19 @@ func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
 	for _, name := range []string{"ioredis", "go-redis(,go1.25)", "redis-py", "node-redis", "GlideJS"} {
 		sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME "+name+" => OK", "CLUSTER SLOTS => [[0 16383 [127.0.0.1 700... []] [127.0.0.1 700... []]]]")
 	}
-	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME other => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
+}
+
+func TestOnlyClientWithoutHandshakeIsShownSeveralMasters(t *testing.T) {
+	_, sharded := startShardServer(t)
+	sharded.connectClient().runScript("CLUSTER INFO => ...cluster_size:2\r\n...")
+	for _, handshake := range []string{"CLIENT SETINFO LIB-NAME other => OK", "HELLO 2 => ..."} {
+		client := sharded.connectClient()
+		testutil.SetClusterVersion(t, 1)
+		client.runScript(handshake, "CLUSTER INFO => ...cluster_size:2\r\n...")
+		testutil.SetClusterVersion(t, 2)
+		client.runScript("CLUSTER SLOTS => [[0 16383 [127.0.0.1 800... []] [127.0.0.1 800... []]]]",
+			"CLUSTER NODES => ...master - 0 0 1 connected 0-16383\n...slave ... 0 0 1 connected\n")
+	}
 }
 
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {

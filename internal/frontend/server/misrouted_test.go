@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The server of startShardServer is at first the master of the key a, and the site's other node that of b.
@@ -38,10 +39,25 @@ func TestShardAddressRefusesOwnCommandsInEveryTopology(t *testing.T) {
 	}
 }
 
+func TestClientWithSeveralMastersIsRefusedCommandsOnSeveralSlots(t *testing.T) {
+	const refusal = " => CROSSSLOT ...client_address..."
+	plain, sharded := startShardServer(t)
+	client := sharded.connectClient()
+	client.runScript("MSET a 1 b 1"+refusal, "MGET a b"+refusal, "BLPOP a b 1"+refusal, "EVAL return(1) 2 a b"+refusal, formatExecCall("INCR a", "INCR b")+refusal,
+		"MULTI => OK", "INCR a => QUEUED", "INCR b"+refusal, "EXEC => EXECABORT ...",
+		"WATCH a b"+refusal, "MULTI => OK", "INCR a => QUEUED", "EXEC => EXECABORT ...",
+		"MULTI => OK", "INCR b => QUEUED", "INCR {b}1 => QUEUED", "EXEC => [1 1]", "INCR a => 1", "MGET b {b}1 => [1 1]")
+	plain.connectClient().runScript("MGET a b => [1 1]")
+	sharded.connectClient().runScript("HELLO 2 => ...", "MGET a b => [1 1]")
+	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME other => OK", "MGET a b => [1 1]")
+	testutil.SetClusterVersion(t, 1)
+	client.runScript("MGET a b => [1 1]")
+}
+
 func TestShardAddressOfSoleNodeRunsOwnCommands(t *testing.T) {
 	_, sharded := startShardServer(t)
 	sharded.view.Store(newShardedLayout(transporttest.NewConfig(1, 1)).buildView(0))
-	sharded.connectClient().runScript("ONCE id INCR b => 1")
+	sharded.connectClient().runScript("ONCE id INCR b => 1", "EXISTS a b => 1")
 }
 
 func TestIoredisIsRefusedWatchAndBareCommands(t *testing.T) {

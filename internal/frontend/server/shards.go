@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A cluster client sends DBSIZE and SCAN to one master or to all, of a topology of any age, and a server cannot tell
@@ -53,18 +54,35 @@ func (c *connection) refreshView() *siteView {
 	return c.server.view.Load()
 }
 
-// listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
-// client address, or if misroutesCommands holds, it has one master, with the other serving nodes as its replicas.
+// isShownSlotOwners reports whether the connection is shown several masters, which checkSlots then makes safe. Before cluster
+// version 2, every node shows what the fourth release does, so that a client's topology changes only once.
+func (c *connection) isShownSlotOwners() bool {
+	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello
+	return c.isShard && !c.misroutesCommands() && (!hasHandshake || !restrictsSlotOwners())
+}
+
+// restrictsSlotOwners is also true without a membership, since the node may join a cluster of any version.
+func restrictsSlotOwners() bool { return version.GetActive() >= 2 || !version.IsActiveKnown() }
+
+// listMasters returns the topology for this connection. Unless isShownSlotOwners holds, it has one master, with the other
+// serving nodes as its replicas. Those are at their shard addresses if that is the only kind which the client is known to reach.
 func (c *connection) listMasters() []shard {
 	view := c.refreshView()
+	nodes := view.servingNodes
 	if c.isShard && len(view.masters) > 0 && !c.misroutesCommands() {
-		return view.masters
+		if nodes = view.masters; c.isShownSlotOwners() {
+			return nodes
+		}
 	}
 	// With rendezvous hashing, a node that leaves or joins changes the master of its own clients only.
 	seed := c.getMasterSeed()
 	computeRank := func(s shard) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.id), seed)) }
-	master := slices.MaxFunc(view.servingNodes, func(a, b shard) int { return cmp.Compare(computeRank(a), computeRank(b)) })
+	master := slices.MaxFunc(nodes, func(a, b shard) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 	master.slotRanges = slotmap.Table{{Last: slotmap.SlotCount - 1}}
-	master.replicas = slices.DeleteFunc(slices.Clone(view.servingNodes), func(s shard) bool { return s.node == master.node })
+	for _, node := range nodes {
+		if node.slotRanges = nil; node.node != master.node {
+			master.replicas = append(master.replicas, node)
+		}
+	}
 	return []shard{master}
 }

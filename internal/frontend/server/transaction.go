@@ -51,6 +51,8 @@ type transaction struct {
 	receiverCounts receiverCounts
 	// writeDigest is that of the token, or 0.
 	writeDigest writeDigest
+	// slots is that of checkSlots.
+	slots slotSet
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
