@@ -12,7 +12,7 @@ var membershipMutations = []mutation{
 		"r.identity.cluster == 0 && h.cluster != 0", "false && h.cluster != 0",
 		"testing/sim.TestDelayedBootstrapOfWipedBootstrapMemberSplitsNoCluster"},
 	{"membership: a move drops the replica's log", "partition/replicaset/replicas.go",
-		"if isMoving {", "if false {",
+		"if isKept {", "if false {",
 		"testing/nodesim.TestStoppedLogSurvivesCrashes"},
 	{"membership: a rolled-back acceptor keeps its lineage", "storage/diskproof/vote.go",
 		" || c.digest.Load() != digest {", " {",

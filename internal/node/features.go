@@ -106,6 +106,7 @@ func (n *node) setUpMembership() {
 	n.addRoutes(n.coordinator.ListRoutes()...)
 	n.addRoutes(n.upgrader.ListRoutes()...)
 	n.addTask(n.replicas.RetryDeletions)
+	n.addTask(n.replicas.RepairMalformedStores)
 }
 
 func (n *node) setUpBackup() {

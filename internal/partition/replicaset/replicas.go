@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
 // This file opens, runs and removes the replicas that a membership places on this node.
@@ -77,12 +78,16 @@ func (s *Set) BuildView(previous *view.View, next *membership.Membership) (*view
 	v.Cluster, v.Placement = next.Resolve(previous.Cluster, previous.Membership)
 	for _, id := range v.Placement.GetPartitions(s.Self) {
 		hosted := view.HostedReplica{ReplicaProcess: previous.Replicas[id].ReplicaProcess, Assignment: next.FindPartition(id)}
-		if hosted.Assignment.IsStopped(v.Cluster.GetSite(s.Self)) {
+		if hosted.Assignment.IsStopped(v.Cluster.GetSite(s.Self)) || s.malformedStores[id] != nil {
 			continue
 		}
 		if hosted.ReplicaProcess == nil {
 			var err error
-			if hosted.ReplicaProcess, err = s.openReplica(v, id); err != nil {
+			if hosted.ReplicaProcess, err = s.openReplica(v, id); errors.Is(err, store.ErrMalformedRow) {
+				s.Logger.Error("the replica stays stopped until a majority serves without it; backup --salvage reads its store", "partition", id, "error", err)
+				s.malformedStores[id] = err
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -215,8 +220,8 @@ func (s *Set) RetryDeletions(ctx context.Context) {
 	}
 }
 
-// removeUnusedData drops the log records of each replica that does not run here. While it moves, it keeps its store and
-// a stopped log. Those are deleted once its successor votes, or its partition is retired.
+// removeUnusedData drops the log records of each replica that does not run here. While it moves, or its store is malformed,
+// it keeps its store and a stopped log. Those are deleted once its successor votes, or its partition is retired.
 func (s *Set) removeUnusedData(v *view.View) error {
 	if v.Membership.Version == 0 {
 		return nil
@@ -227,8 +232,8 @@ func (s *Set) removeUnusedData(v *view.View) error {
 			continue
 		}
 		assignment := v.Membership.FindPartition(id)
-		isMoving := assignment != nil && assignment.IsMoving(v.Cluster.GetSite(s.Self))
-		if isMoving {
+		isKept := assignment != nil && assignment.IsMoving(v.Cluster.GetSite(s.Self)) || s.isMalformedStoreKept(v, id)
+		if isKept {
 			if err := s.Storage.ResolveLogCopy(assignment, v.Cluster.GetSite(s.Self), v.Cluster.Nodes[s.Self].Name); err != nil {
 				return err
 			}
@@ -239,7 +244,8 @@ func (s *Set) removeUnusedData(v *view.View) error {
 		if err := s.Storage.DropRecords(id); err != nil {
 			return err
 		}
-		if !isMoving {
+		if !isKept {
+			delete(s.malformedStores, id)
 			err = errors.Join(err, s.Storage.DeleteStore(id))
 		}
 	}

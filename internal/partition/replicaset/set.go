@@ -50,14 +50,16 @@ type Set struct {
 	// replicasOpened is closed when OpenReplicas returns. Until then only that uses the partitions of Storage, and the view has no replica.
 	replicasOpened chan struct{}
 	stopped        stoppedSnapshots
-	// viewMutex serializes changes of the view, and guards isStopped and the partitions of Storage.
+	// viewMutex serializes changes of the view, and guards isStopped, malformedStores and the partitions of Storage.
 	viewMutex timer.Mutex
 	isStopped bool
+	// malformedStores has the error of each store that BuildView could neither open nor replace.
+	malformedStores map[placement.PartitionID]error
 }
 
 // New returns the Set of a node, and registers its call methods.
 func New(dependencies Dependencies) *Set {
-	s := &Set{Dependencies: dependencies}
+	s := &Set{Dependencies: dependencies, malformedStores: map[placement.PartitionID]error{}}
 	s.replicasOpened, s.stopped.snapshots = make(chan struct{}), map[placement.PartitionID]*stoppedSnapshot{}
 	s.registerMethods()
 	return s

@@ -137,12 +137,18 @@ func (d *Directory) buildMachineOptions(id placement.PartitionID) statemachine.O
 	return statemachine.Options{Partition: id, Cache: d.Cache, Waiters: &d.Waiters, FileSystem: d.FileSystem, OnFailure: d.OnFailure}
 }
 
-// OpenMachine opens or creates the store of a partition.
+// OpenMachine opens or creates the store of a partition. The error wraps store.ErrMalformedRow if a store that cannot be
+// replaced has failed with it twice.
 func (d *Directory) OpenMachine(id placement.PartitionID) (opened *statemachine.Machine, checkpoint statemachine.Checkpoint, err error) {
-	err = d.openOrReplace(d.GetStoreDirectory(id), func(directory string) (err error) {
+	openStore := func(directory string) (err error) {
 		opened, checkpoint, err = statemachine.Open(directory, d.buildMachineOptions(id))
 		return err
-	})
+	}
+	if err = d.openOrReplace(d.GetStoreDirectory(id), openStore); errors.Is(err, store.ErrMalformedRow) {
+		if err = d.recordMalformedRetry(id, err); err == nil {
+			err = d.openOrReplace(d.GetStoreDirectory(id), openStore)
+		}
+	}
 	return opened, checkpoint, err
 }
 

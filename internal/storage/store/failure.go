@@ -20,12 +20,12 @@ const (
 	damageFileName = "DAMAGED"
 	// unreadableFileName is an empty file that records a failed read, which the next Open repeats.
 	unreadableFileName = "UNREADABLE"
-	// malformedFileName is an empty file that makes the next Open, and no later one, fail with errMalformedRow.
+	// malformedFileName is an empty file that makes the next Open, and no later one, fail with ErrMalformedRow.
 	malformedFileName = "MALFORMED"
 )
 
-// errMalformedRow is a diskfile.ErrUnreadable, which is quarantined only while a majority serves: a bug can cause it at every replica.
-var errMalformedRow = fmt.Errorf("%w: a row with a valid checksum is missing or malformed", diskfile.ErrUnreadable)
+// ErrMalformedRow is a diskfile.ErrUnreadable, which is quarantined only while a majority serves: a bug can cause it at every replica.
+var ErrMalformedRow = fmt.Errorf("%w: a row with a valid checksum is missing or malformed", diskfile.ErrUnreadable)
 
 // failure holds a store's first error, which is set before signal is closed.
 type failure struct {
@@ -63,7 +63,7 @@ func (s *fileStore) stopOnError(err error) {
 
 // StopOnMalformedRow fails the store for a defect that its user has found in the rows, and never returns.
 func (s *fileStore) StopOnMalformedRow(cause error) {
-	s.stopOnError(fmt.Errorf("%w: %w", errMalformedRow, cause))
+	s.stopOnError(fmt.Errorf("%w: %w", ErrMalformedRow, cause))
 }
 
 func isDamage(err error) bool {
@@ -81,7 +81,7 @@ func classifyDamage(err error) error {
 
 // recordDamage wraps an error that shows damage in ErrDamaged, and records it for the next Open.
 func (s *fileStore) recordDamage(err error) error {
-	if errors.Is(err, errMalformedRow) {
+	if errors.Is(err, ErrMalformedRow) {
 		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(malformedFileName), nil))
 	}
 	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
@@ -112,7 +112,7 @@ func (s *fileStore) consumeMalformedFile() error {
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(s.options.FileSystem.Remove(path), errMalformedRow)
+	return cmp.Or(s.options.FileSystem.Remove(path), ErrMalformedRow)
 }
 
 // recheckUnreadableFiles reads every file of the current generation if a read failed in an earlier run. That tells
