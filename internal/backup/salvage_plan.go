@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -29,6 +30,7 @@ var errSplitTransactions = errors.New("the survivors may have only a part of som
 // planSalvage pins the survivors again while those that lack something make progress. The caller calls releaseLease.
 func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *salvage, keyCount int64, _ error) {
 	var previous map[slotmap.PartitionID]survivorProgress
+	var previousSlots slotmap.Table
 	for planCount := 1; ; planCount++ {
 		pinned, err := queryCluster(ctx, c, admin.Client.PinSurvivors)
 		if err != nil {
@@ -37,15 +39,16 @@ func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *sa
 		s = newSalvage(options, pinned)
 		s.bootstrap = c.Client.Bootstrap
 		s.releaseLease = c.startLeaseRenewal(ctx, admin.CutLease{ID: pinned.ID, IsForSalvage: true}, leaseRenewalInterval)
-		// A moving slot is missed if its destination is pinned before the copy, and its source after the deletion.
-		mayMissMovingSlot, current := planCount == 1 && s.slots.CountSlots() < slotmap.SlotCount, s.measureProgress()
+		// A moving slot is missed if its destination is pinned before the copy, and its source after the deletion. The next plan then has it.
+		mayMissMovingSlot := s.slots.CountSlots() < slotmap.SlotCount && (planCount == 1 || !slices.Equal(s.slots, previousSlots))
+		current := s.measureProgress()
 		// Until a piece without its inputs is suspended, a snapshot has none of the later writes, and does not show that.
 		mayHaveWaitingPiece := planCount == 1 && len(s.Survivors) > 1
 		if !mayMissMovingSlot && !mayHaveWaitingPiece && (len(current) == 0 || maps.Equal(current, previous)) || planCount == maxSalvagePlanCount {
 			break
 		}
 		s.releaseLease()
-		if previous = current; len(current) > 0 || mayHaveWaitingPiece {
+		if previous, previousSlots = current, s.slots; len(current) > 0 || len(s.Survivors) > 1 {
 			_ = timer.SleepFor(ctx, salvagePlanInterval) // The next request reports the end of ctx.
 		}
 	}

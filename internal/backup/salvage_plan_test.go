@@ -1,6 +1,11 @@
 package backup
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
 	"syscall"
 	"testing"
 
@@ -50,6 +55,32 @@ func TestSalvageReadsNoWriteThatFollowsItsPlan(t *testing.T) {
 	if testutil.RequireNoError(t, err); manifest.KeyCount != 0 {
 		t.Fatalf("the salvage has %d keys; expected 0, since each segment is read from the same snapshot", manifest.KeyCount)
 	}
+}
+
+// The second plan lacks one slot, as if its source had deleted it just after the checkpoint of its destination.
+func TestSalvageRepeatsAnyPlanThatMissesAMovingSlot(t *testing.T) {
+	runInParallel(t)
+	c, planCount := startCluster(t, 2), 0
+	options := c.interceptResponses("/data/survivors", func(response *http.Response) {
+		if planCount++; planCount != 2 {
+			return
+		}
+		var pinned admin.PinnedSurvivors
+		var body bytes.Buffer
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&pinned), response.Body.Close()); err != nil {
+			t.Error(err)
+			return
+		}
+		pinned.Survivors[0].Slots[0].First++
+		if err := json.NewEncoder(&body).Encode(pinned); err != nil {
+			t.Error(err)
+		}
+		response.Body, response.ContentLength = io.NopCloser(&body), int64(body.Len())
+		response.Header.Del("Content-Length")
+	})
+	c.runCommands([]any{"SET", "{a}seat", "sold"}, []any{"SET", "{b}seat", "sold"})
+	_, err := SalvageBackup(t.Context(), SalvageOptions{Options: options}, t.TempDir())
+	testutil.RequireNoError(t, err)
 }
 
 func TestSalvageReportsSourcesThatAreLaterThanASurvivor(t *testing.T) {
