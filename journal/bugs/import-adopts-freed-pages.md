@@ -24,6 +24,6 @@ A restore and a slot move adopt no staged pages. The pages of a restore have no 
 Pages that the resumed run wrote after their staging row was swept have no owner, and are never freed. A page does not name its key, so its write cannot check that row.
 The tool cannot stage them again either: it cannot tell them from the pages of a record that was adopted and then renamed, which the sweep would free. Expected failure: `backup.TestPagesWrittenAfterTheirStagingRowWasSweptAreFreed`.
 
-**Not fixed.** If all replicas lack a page that a committed write needs, [no node stays up](malformed-page-restarts-node.md) for a salvage.
+If all replicas lack a page that a committed write needs, their nodes [stay up for a salvage](malformed-page-restarts-node.md).
 
 **Tests.** `command.TestImportAdoptsOnlyPagesThatAreAllStaged`, `command.TestStagedPagesAreKeptUnderClusterVersion1`, `backup.TestImportStartsAnewAfterItsStagedPagesWereFreed`, `backup.TestCollectionWithoutAPageIsReportedAndNotRestored` and `backup.TestRestoreResumedAfterItsLastRowReportsOmittedCollection`.

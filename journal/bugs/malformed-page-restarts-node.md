@@ -14,5 +14,18 @@ Otherwise the store opens again. The file `DAMAGED` would not do: a bug that cor
 **Test.** `statemachine.TestMalformedPageFailsOnlyTheNextOpen`.
 
 **At every replica.** With [pages missing at all three replicas](import-adopts-freed-pages.md), 44 restarts in 20 s quarantined nothing. `backup --salvage` exited 1 with "connection refused", since no node stayed up.
-A fix was not attempted. The node would have to stay up without that replica, and its store alone lacks the writes since its last checkpoint, so a whole salvage also needs a replay that ends before the failing write.
-Expected failure: `backup.TestSalvageHasOtherKeysIfEveryReplicaLacksAPage`.
+
+**Second fix.** A store that no majority can replace is opened once more, since the page may have been wrong only in memory. After the second failure the node runs without that replica, as during a move:
+it keeps the store, and moves the replica's records to a stopped log, so that they retain no other partition's. A salvage reads that store, and a restore omits the collection and names it.
+Every 5 s the node asks whether a majority serves without it. If so, it quarantines the store and restarts. Any other restart opens the store again, as for a corrected binary.
+
+The store alone lacked up to 8 s of writes, so the failing machine first flushes its last checkpoint. A salvage can still lack the writes after that checkpoint, which is about 20 ms old under load. Its printed time precedes them.
+
+| Option | Why not |
+| --- | --- |
+| Answer the write with an error | A replica whose page is intact would execute it, and they would differ |
+| Replay the log up to the failing write | The flush gives nearly the same rows, without a second mode of the replica |
+
+**Cost.** None for reads and writes. The partition still refuses all commands until it is salvaged into a new cluster. A repair starts up to 5 s after the majority's return, instead of 1 s.
+
+**Tests.** `backup.TestSalvageHasOtherKeysIfEveryReplicaLacksAPage` and `TestMalformedStoreIsReplacedOnceAMajorityReturns`, both on real processes.
