@@ -8,6 +8,9 @@ const (
 
 // followMutations breaks rules X20 to X22 in docs/transaction-safety.md.
 var followMutations = []mutation{
+	{"rule X22: each partition keeps its own clock", "backup/follow_clock.go",
+		"batch.ShiftTimes(-lead)", "",
+		"testing/nodesim.TestFollowerCoversWriteWhileClocksOfAnotherPartitionAreAhead"},
 	{"rule X20: a log accepts a gap", "backup/changelog/coverage.go",
 		"batch.After != line.position", "batch.After.IsBefore(line.position)",
 		"backup/changelog.TestWriterRefusesGapsAndRepetitions"},

@@ -74,6 +74,7 @@ type follower struct {
 	cluster   *cluster
 	directory string
 	log       *changelog.Writer
+	clock     *referenceClock
 	// syncedByteCount is the length of the log at its last sync.
 	syncedByteCount int64
 	// ctx ends with the first error of a stream.
@@ -92,7 +93,10 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 		return nil, err
 	}
 	f.ctx, f.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	for _, id := range changelog.ListPartitions(d.cut.Cut) {
+	f.clock = &referenceClock{cluster: d.cluster, ids: changelog.ListPartitions(d.cut.Cut)}
+	f.clock.compareClocks(ctx, admin.IdleTimeout)
+	f.streams.Go(func() { f.clock.runComparisons(f.ctx) })
+	for _, id := range f.clock.ids {
 		f.streams.Go(func() {
 			f.cancel(f.followPartition(admin.ChangeRead{Partition: id, After: d.cut.Positions[id], Slots: d.cut.Slots}))
 		})
@@ -159,7 +163,11 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 	drainContext, cancel := context.WithTimeout(f.ctx, followDrainTimeout)
 	defer cancel()
 	err := f.cluster.readClock(drainContext)
-	if stopTime := f.cluster.getLatestTime(); err == nil {
+	stopTime := f.cluster.getLatestTime()
+	if referenceTime, isKnown := f.clock.getLatestTime(); isKnown {
+		stopTime = referenceTime.Add(f.cluster.target.Uncertainty)
+	}
+	if err == nil {
 		err = timer.PollUntil(drainContext, followSyncInterval/5, func() (bool, error) {
 			err := syncLog()
 			return manifest.Coverage.End.After(stopTime), err
@@ -172,6 +180,9 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 	f.streams.Wait()
 	if err := syncLog(); !errors.Is(err, context.Canceled) {
 		return err
+	}
+	if manifest.Coverage.IsEmpty() {
+		return errors.New("the changes of the partitions have no time in common; check that each has a majority, and that their clocks agree")
 	}
 	return nil
 }
@@ -231,7 +242,7 @@ func (f *follower) receiveChanges(ctx context.Context, client admin.Client, acti
 			err = errors.New("a step of the wall clocks has changed the Unix time of every deadline")
 		}
 		if err == nil {
-			err = f.log.AppendBatch(batch, encoded)
+			err = f.log.AppendBatch(batch, f.clock.convertBatch(ctx, batch, encoded))
 		}
 		if err != nil {
 			return localError{err}

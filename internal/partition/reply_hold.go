@@ -3,6 +3,7 @@ package partition
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -26,6 +27,8 @@ type replyHolds struct {
 	releasedID PinID
 	// replies ascend by executedTimestamp.
 	replies []heldReply
+	// timedOutID is that of the last hold that released replies at its timeout. Any goroutine may read it.
+	timedOutID atomic.Uint64
 }
 
 type replyHold struct {
@@ -53,7 +56,7 @@ func (p *Partition) HoldReplies(ctx context.Context, id PinID, timestamp order.T
 			p.replica.ResetExecutedTimestamp() // An earlier epoch may have had higher timestamps.
 		}
 		if h.holds[id] == nil {
-			h.holds[id] = &replyHold{timestamp: timestamp, expiry: time.AfterFunc(replyHoldLifetime, func() { p.ReleaseReplies(id) })}
+			h.holds[id] = &replyHold{timestamp: timestamp, expiry: time.AfterFunc(replyHoldLifetime, func() { p.expireHold(id) })}
 		}
 		return nil
 	})
@@ -63,6 +66,19 @@ func (p *Partition) HoldReplies(ctx context.Context, id PinID, timestamp order.T
 func (p *Partition) ReleaseReplies(id PinID) {
 	p.inbox.addCall(func() { p.replyHolds.releaseHold(id) })
 }
+
+func (p *Partition) expireHold(id PinID) {
+	p.inbox.addCall(func() {
+		h := &p.replyHolds
+		if hold := h.holds[id]; hold != nil && hold.isActive {
+			h.timedOutID.Store(uint64(id))
+		}
+		h.releaseHold(id)
+	})
+}
+
+// HasHoldTimedOut reports whether the hold has released replies before ReleaseReplies, and is the last one that has.
+func (p *Partition) HasHoldTimedOut(id PinID) bool { return p.replyHolds.timedOutID.Load() == uint64(id) }
 
 // deliverReply calls done with the reply of an executed operation, now or after the holds that cover it.
 func (p *Partition) deliverReply(done func(router.Reply), reply router.Reply) {

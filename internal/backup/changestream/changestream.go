@@ -97,11 +97,28 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 	return b, decoder.Finish()
 }
 
+// EncodeBatch is the inverse of DecodeBatch.
+func EncodeBatch(b *Batch) []byte { return b.appendEncoding(nil) }
+
+func (b *Batch) appendEncoding(buffer []byte) []byte {
+	encoder := codec.NewEncoder(buffer)
+	b.serializeFields(encoder)
+	return encoder.GetBytes()
+}
+
+// ShiftTimes adds offset to the times of the positions of b. It changes no row.
+func (b *Batch) ShiftTimes(offset time.Duration) {
+	if b.AfterTime = b.AfterTime.Add(offset); b.ThroughTime != 0 {
+		b.ThroughTime = b.ThroughTime.Add(offset)
+	}
+	for index := range b.Proposals {
+		b.Proposals[index].Time = b.Proposals[index].Time.Add(offset)
+	}
+}
+
 // WriteBatch appends b to a stream.
 func WriteBatch(output io.Writer, b *Batch) error {
-	encoder := codec.NewEncoder(make([]byte, lengthBytes))
-	b.serializeFields(encoder)
-	frame := encoder.GetBytes()
+	frame := b.appendEncoding(make([]byte, lengthBytes))
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
 	_, err := output.Write(binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame[lengthBytes:], diskfile.ChecksumTable)))
 	return err

@@ -33,10 +33,27 @@ const (
 	methodUpdateCutLease rpc.Method = "update-cut-lease"
 )
 
-// CreateCut implements admin.DataServer.
+// CreateCut implements admin.DataServer. It repeats a cut for which a replica has released replies early, but only once,
+// because that happens to every cut while a partition executes late.
 func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
+	first, hasHoldTimedOut, err := s.pinConsistentCut(ctx)
+	if err != nil || len(first.Positions) == 1 || !hasHoldTimedOut() {
+		return first, err
+	}
+	s.Logger.Info("choosing another cut for a backup or an export", "cause", "a replica released its replies before every partition had its snapshot")
+	second, _, err := s.pinConsistentCut(ctx)
+	if err != nil {
+		s.Logger.Warn("keeping a cut that may order unrelated writes by their partitions' clocks", "error", err)
+		return first, nil
+	}
+	go s.broadcastLease(ctx, admin.CutLease{ID: first.ID, IsReleased: true})
+	return second, nil
+}
+
+// pinConsistentCut also returns the result of releaseReplies for its cut.
+func (s *Server) pinConsistentCut(ctx context.Context) (_ admin.PinnedCut, hasHoldTimedOut func() bool, _ error) {
 	var relays relayTable
 	var partners []cut.Partners
 	for {
@@ -45,11 +62,11 @@ func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, er
 		if err == nil && len(relays) == 0 && len(neededRelays) > 0 { // Further repetitions would starve a backup during packet loss.
 			err = errRelayNeeded
 		}
-		if s.releaseReplies(ctx, relays, admin.CutLease{ID: id, IsReleased: err != nil}); err == nil {
-			return created, nil
+		if hasHoldTimedOut = s.releaseReplies(ctx, relays, admin.CutLease{ID: id, IsReleased: err != nil}); err == nil {
+			return created, hasHoldTimedOut, nil
 		}
 		if !errors.Is(err, cut.ErrInconsistent) && !errors.Is(err, errRelayNeeded) {
-			return admin.PinnedCut{}, err
+			return admin.PinnedCut{}, nil, err
 		}
 		relays = neededRelays
 		s.Logger.Info("choosing another cut for a backup or an export", "cause", err)
@@ -251,7 +268,13 @@ func (s *Server) broadcastLease(ctx context.Context, lease admin.CutLease) (hasM
 	return 2*successCount > len(nodes)
 }
 
-func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{}, error) {
+// leaseResult is the result of methodUpdateCutLease.
+type leaseResult struct {
+	// HasHoldTimedOut means that a replica of the node has released the replies of the lease's cut at their timeout.
+	HasHoldTimedOut bool `json:"has_hold_timed_out,omitempty"`
+}
+
+func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (result leaseResult, _ error) {
 	duration := admin.CutLeaseDuration
 	if lease.IsReleased {
 		duration = 0
@@ -262,7 +285,8 @@ func (s *Server) applyCutLease(_ context.Context, lease admin.CutLease) (struct{
 		} else {
 			local.SetPinLease(partition.PinID(lease.ID), duration)
 			local.ReleaseReplies(partition.PinID(lease.ID))
+			result.HasHoldTimedOut = result.HasHoldTimedOut || local.HasHoldTimedOut(partition.PinID(lease.ID))
 		}
 	}
-	return struct{}{}, nil
+	return result, nil
 }

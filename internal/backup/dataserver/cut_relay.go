@@ -104,14 +104,35 @@ func callOverRoute[Result, Arguments any](ctx context.Context, s *Server, select
 	return rpc.CallNode[Result](ctx, s.Calls, selected.target, method, arguments)
 }
 
-// releaseReplies sends lease to every node, in the background. A relayed replica that misses it releases its replies after a timeout.
-func (s *Server) releaseReplies(ctx context.Context, relays relayTable, lease admin.CutLease) {
-	go s.broadcastLease(ctx, lease)
-	for _, relayed := range relays.listRoutes(slices.Sorted(maps.Keys(relays))) {
+// releaseReplies sends lease to every node, in the background. A replica that misses it releases its replies after a timeout.
+// hasHoldTimedOut waits up to the dial timeout for the answers, and reports whether a replica had already done so.
+func (s *Server) releaseReplies(ctx context.Context, relays relayTable, lease admin.CutLease) (hasHoldTimedOut func() bool) {
+	routes := relays.listRoutes(slices.Sorted(maps.Keys(relays)))
+	for _, target := range s.Views.GetPlacement().GetNodes() {
+		routes = append(routes, route{target, target})
+	}
+	results := make(chan leaseResult, len(routes))
+	for _, selected := range routes {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rpc.CallTimeout)
 			defer cancel()
-			_, _ = callOverRoute[struct{}](ctx, s, relayed, methodRelayCutLease, methodUpdateCutLease, lease)
+			result, _ := callOverRoute[leaseResult](ctx, s, selected, methodRelayCutLease, methodUpdateCutLease, lease)
+			results <- result
 		}()
+	}
+	return func() bool {
+		ctx, cancel := context.WithTimeout(ctx, s.Calls.GetDialTimeout())
+		defer cancel()
+		for range routes {
+			select {
+			case result := <-results:
+				if result.HasHoldTimedOut {
+					return true
+				}
+			case <-ctx.Done():
+				return false
+			}
+		}
+		return false
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -36,7 +36,9 @@ func (p procedure) checkFollowerCoversWrite(clockSkew time.Duration) error {
 	time.Sleep(2 * settlingDuration)
 	cancel()
 	follower.Wait()
-	testutil.RequireNoError(p.t, err)
+	if err != nil {
+		return err
+	}
 	if coverage := manifest.Coverage; coverage.IsEmpty() || coverage.Start.After(replyTime) || coverage.End.Before(replyTime) {
 		return fmt.Errorf("FollowBackup returns no error and covers %v; expected the write at %v", coverage, replyTime.UTC())
 	}
@@ -51,6 +53,17 @@ func TestFollowerCoversWriteAfterAPartitionReboots(t *testing.T) {
 
 func TestFollowerCoversWriteWhileClocksOfAnotherPartitionAreAhead(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkFollowerCoversWrite(2 * time.Hour) })
+		testutil.RequireNoError(t, p.checkFollowerCoversWrite(2*time.Hour))
+	})
+}
+
+// No node compares the clocks of the partitions under cluster version 1.
+func TestFollowerThatCoversNoTimeFails(t *testing.T) {
+	runProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
+		p.bootstrapWithVersion(formats.FirstCluster)
+		for _, key := range storedKeys {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
+		}
+		p.requireError(p.checkFollowerCoversWrite(2*time.Hour), "have no time in common")
 	})
 }

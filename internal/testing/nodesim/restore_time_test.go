@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -118,22 +119,43 @@ func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
 	})
 }
 
-// The nodes of partition 1 date the first write 2 s late.
+// checkRestoreWithClocksAhead follows source while the clocks of partition 1 are ahead by clockSkew. It restores to a time
+// just after a write in partition 1 and a later one in partition 0.
+func (p procedure) checkRestoreWithClocksAhead(source *Machine, clockSkew time.Duration) error {
+	m := p.Sites[0][0]
+	p.restartSecondPartition(clockSkew)
+	p.requireStoredKeys(m)
+	counts := p.restoreCountersUntil(source, func() time.Time {
+		p.requireFirstReply(m, "1", "INCR", counterKeys[1])
+		p.requireFirstReply(m, "1", "INCR", counterKeys[0])
+		until := time.Now().Add(datingMargin)
+		time.Sleep(2 * datingMargin)
+		p.requireFirstReply(m, "2", "INCR", counterKeys[1])
+		return until
+	})
+	if counts != [2]string{"1", "1"} {
+		return fmt.Errorf("the restore has the counts %v; expected the first write of each of %v", counts, counterKeys)
+	}
+	return nil
+}
+
 func TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) {
-	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		m := p.Sites[0][0]
-		p.restartSecondPartition(2 * time.Second)
-		p.requireStoredKeys(m)
-		counts := p.restoreCountersUntil(m, func() time.Time {
-			p.requireFirstReply(m, "1", "INCR", counterKeys[1])
-			p.requireFirstReply(m, "1", "INCR", counterKeys[0])
-			return time.Now().Add(datingMargin)
+	for sourceIndex, clockSkew := range []time.Duration{2 * time.Second, 2 * time.Hour} {
+		t.Run(fmt.Sprint("skew=", clockSkew), func(t *testing.T) {
+			runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+				testutil.RequireNoError(t, p.checkRestoreWithClocksAhead(p.Sites[0][sourceIndex], clockSkew))
+			})
 		})
-		knownissue.ExpectFailure(t, func() error {
-			if counts == [2]string{"1", "0"} {
-				return fmt.Errorf("the restore has the write of %s without the earlier one of %s", counterKeys[0], counterKeys[1])
-			}
-			return nil
-		})
+	}
+}
+
+// No node compares the clocks of the partitions, so partition 1 dates the first write 2 s late.
+func TestRestoreToATimeHasAPrefixOfUnrelatedWritesUnderClusterVersion1(t *testing.T) {
+	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.bootstrapWithVersion(formats.FirstCluster)
+		for _, key := range storedKeys {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
+		}
+		knownissue.ExpectFailure(t, func() error { return p.checkRestoreWithClocksAhead(p.Sites[0][0], 2*time.Second) })
 	})
 }
