@@ -39,21 +39,32 @@ After a split transaction, the next attempt gave a common timestamp to all parti
 Now only the partitions between which a transaction was split are aligned beyond 400 ms, and by at most 1 s. That transaction has stepped their clocks together.
 With `max_clock_error` it does so [only beyond 1 s](local-reads-refuse-transactions-after-late-clocks.md).
 
+## A freeze during the cut
+
+A reviewer froze the three nodes of partition 1 for 2.5 s, 400 ms into a cut. Partition 0 released a write's reply after 1 s, and the client's next write, in partition 1, was below the cut. A pause with running clocks gives a prefix.
+
+**Fix.** Each node's answer to the release says whether one of its replicas had already released replies at their timeout. If any had, the cut is chosen once more. If that fails, the first is kept.
+The coordinating node does not measure the delay itself, since it may be among the frozen nodes.
+
+**Cost.** A cut of several partitions waits for those answers: one call, or the dial timeout while a node is silent. In the simulator no cut was repeated at round trips up to about 250 ms.
+At about 600 ms most were, since the release itself takes over a second. A cut then took 8.6 s instead of 5.2 s, and replies waited twice.
+
+## A restore to a time
+
+A following backup now [dates all partitions by one clock](follower-covers-no-time-under-wrong-clocks.md), to within the call that compares them.
+
 ## What remains
 
 | Case | Why |
 | --- | --- |
-| A site's clock reaches the cut over 1 s after another partition's | That takes a freeze: of a partition's nodes, which the simulator shows, or by reasoning of one node, with a seal that commits its late write. Replies would otherwise wait without a bound |
-| Cluster version 1 | A node of 05be01f4 does not release the replies |
-| `restore --until` | See below |
+| Replies are released at their timeout in both attempts, and a freeze delays the second | Replies would otherwise wait without a bound, or no backup would end: on the long links above, most attempts have such a timeout without any fault |
+| Cluster version 1 | A node of 05be01f4 neither withholds replies nor reports its clock, so any replica may be one whose clients learn of a write above the cut |
+| `restore --until`, within the error of the comparison | That error exceeds a write only if a partition's clock is read at another site. See below |
 
-No restore to a time can order unrelated writes without the clocks, unless writes wait for other partitions. Let all clocks of partition 1 be ahead by d, and let its messages to partition 0 take d longer than the others.
+No restore to a time can order unrelated writes more exactly than messages can compare the clocks, unless writes wait for other partitions. Let all clocks of partition 1 be ahead by d, and let its messages to all other machines take d longer than theirs to it.
 One client writes A in partition 1, and another then writes B in partition 0, less than d later. In a second run, everything in partition 1 happens d later, its clocks are right, and the extra delay is in the other direction. B then precedes A.
 Every node has the same messages at the same clock readings, so both runs give the same files. A restore that has only one of the writes is wrong in one run.
 Under steady load each write has such a neighbor, so no time could be restored. The documents therefore define a write's time by the clocks of the nodes.
 
-A reviewer froze the three nodes of partition 1 for 2.5 s, 400 ms into a cut. Partition 0 released a write's reply after 1 s, and the client's next write, in partition 1, was below the cut. A pause with running clocks gives a prefix.
-Repeating each cut with a late snapshot would exclude that, but no backup would then end while a partition executes over 1 s late. It was not built.
-
-**Tests.** Those of `nodesim/backup_order_test.go` and `backup_freeze_test.go`.
-`TestBackupCutHasAPrefixOfUnrelatedWritesDuringAFreeze`, `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer` are expected to fail.
+**Tests.** Those of `nodesim/backup_order_test.go` and `backup_freeze_test.go`, and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`.
+`TestBackupCutHasAPrefixOfUnrelatedWritesDuringTwoFreezes`, `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesUnderClusterVersion1` are expected to fail.

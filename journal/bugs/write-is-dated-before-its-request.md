@@ -33,6 +33,10 @@ Under a scheme with early votes, a site whose protocol clock is behind by more t
 A restore is a prefix of the positions, so it has both or neither. For a time between them it now has neither, and so still omits the mistake.
 A restore that is no prefix would need the keys that each proposal has read, which the changes lack.
 
+No restore from those changes can be right. Let B have the lower position and the later time, and let A write another key. In one run A is a `SET` that was answered before `--until`, and B was sent after that time, so the restore must have only A.
+In another, A is a script that is answered later, and copies the value that B wrote. Both runs give the same rows, positions and times. There a restore with only A has a value that no write of it produced.
+A fix needs each proposal's declared keys in the history of every replica and in `changes.log`, and a replay of a subset. The rows that proposals share without a key, such as the bound of the tokens, would have to be ordered too. That was not built.
+
 **Tests.** Those of `nodesim/restore_time_test.go`. `TestRestoreToATimeHasEarlierWriteAtHigherPosition` is an expected failure.
 
 53266ed3 made `TestBackupsUnderMixedLoadKeepTheirPromises` accept an error of up to a second as a known issue, in every seed. That would have hidden new errors, and is undone.
