@@ -78,7 +78,9 @@ func (p *Partition) expireHold(id PinID) {
 }
 
 // HasHoldTimedOut reports whether the hold has released replies before ReleaseReplies, and is the last one that has.
-func (p *Partition) HasHoldTimedOut(id PinID) bool { return p.replyHolds.timedOutID.Load() == uint64(id) }
+func (p *Partition) HasHoldTimedOut(id PinID) bool {
+	return p.replyHolds.timedOutID.Load() == uint64(id)
+}
 
 // deliverReply calls done with the reply of an executed operation, now or after the holds that cover it.
 func (p *Partition) deliverReply(done func(router.Reply), reply router.Reply) {
