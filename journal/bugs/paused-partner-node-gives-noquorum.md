@@ -1,6 +1,6 @@
 # One paused partner node gives carts at its site `-NOQUORUM`
 
-**State.** Open. No fix was attempted.
+**State.** Fixed.
 
 **Finder.** A model that [reviewed df0f77e9](../reviews/suspended-step-offer-timeouts-and-late-resumption.md) on real processes.
 
@@ -11,11 +11,23 @@ Only clients at that node's site got it. That showed in each of five pauses, equ
 
 1. When that link fails, `deferUnknownReply` removes the piece of partition 1 from its transaction, since the paused node may still hold it.
 2. The replica of partition 0 gets no offer from its partner, and returns its piece after 1 s.
-3. `advanceTransaction` cannot dispatch a transaction that lacks a piece, and refuses the returned one with `ReplyNoQuorum`, whatever the reason.
+3. `advanceTransaction` could not dispatch a transaction that lacked a piece, and refused the returned one with `ReplyNoQuorum`, whatever the reason.
 
 The conversion to `-OVERLOADED` of df0f77e9 does not apply. It needs a request that is too late to start, and a site that serves every participant.
 
 A trace of seed 1 showed that all 27 refusals came from step 3, for a returned piece of partition 0, after one dispatch and 1.0 s. Step 1 and the missing offer are inferred from the code.
 
-**Test.** `nodesim.TestPausedPartnerNodeCausesNoNoquorumAtItsSite` is an expected failure. It sends a cart every 10 ms, and accepts `-OVERLOADED` and `-UNKNOWN`. With seeds 1 to 4, 26 to 31 of its 100 carts got `-NOQUORUM`, and the others `OK`.
-Its control, `TestPausedPartnerNodeCausesNoNoquorumAtAnotherSite`, has the same pause and a client at another site. All its carts got `OK`.
+**Fix,** in `router/restart.go`. The returned piece proves that the attempt is void (rule X8), also if the paused node issues its piece later. The router then moves the whole transaction to its session's hold,
+as after a slot move, and sends it again under a new ID. No message changed.
+
+It still refuses the transaction if a later command of that connection on a key of the lost piece was answered or may take effect, since it would run after that one (rule 13).
+A later transaction that restarts too does not count, so a pipeline of carts on one counter restarts whole.
+
+**Cost.** A returned piece whose partner is lost now waits until its flow has drained, like any returned request. The connection's later commands for that partition wait with it, until at most 2 s after its submission.
+In the node simulator, the slowest reply on a connection of carts and writes took 1.38 s instead of 1.25 s.
+
+**Tests.** `nodesim.TestPausedPartnerNodeCausesNoNoquorumAtItsSite` sends a cart every 10 ms, and now accepts only `OK`. Before the fix, 26 to 31 of its 100 carts got `-NOQUORUM` with seeds 1 to 4; seeds 1 to 6 pass.
+Its control is `TestPausedPartnerNodeCausesNoNoquorumAtAnotherSite`. `router.TestRestartedTransactionsRunOnceAndInOrder` checks 3,000 random pipelines, and catches three mutations.
+On real processes, the finder's script had 27 refusals in one run before the fix, and no error in two runs after it.
+
+`TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered` expected that only the later commands follow a returned piece. It now expects the transaction ahead of them.

@@ -346,15 +346,17 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 	for r := f.first; r != nil; r = r.next {
 		requests = append(requests, r)
 	}
-	laterKeys := map[order.KeyHash]bool{}
+	laterKeys := overtakingKeys{}
 	for _, r := range slices.Backward(requests) {
-		isOvertaken := slices.ContainsFunc(listConflictingKeys(&r.operation), func(key order.KeyHash) bool { return laterKeys[key] })
+		conflictingKeys := listConflictingKeys(&r.operation)
+		isOvertaken := slices.ContainsFunc(conflictingKeys, laterKeys.containsKey)
 		// The other pieces of a read-only transaction may answer it, with this one's keys at its first position.
 		isLostPiece := r.transaction != nil && r.state == stateOutstanding && r.number < firstUnsentNumber
 		switch {
 		case r.state == stateReturned && isOvertaken:
 			c.answerRequest(r, r.getReturnRefusal())
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && r.isWrite():
+			r.transaction.recordSuccessors(conflictingKeys, laterKeys)
 			c.deferUnknownReply(r)
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken:
 			c.answerRequest(r, r.getRouteRefusal())
@@ -363,9 +365,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			r.state = stateWaiting
 		}
 		if isLostPiece || r.state == stateAnswered && !r.isMoved && r.operation.Kind != command.KindStaleRead { // A stale read never waits for earlier operations.
-			for _, key := range listRecordedKeys(&r.operation) {
-				laterKeys[key] = true
-			}
+			laterKeys.addRequest(r, conflictingKeys)
 		}
 	}
 	// Answered requests move to the front, where advanceFlow releases them.

@@ -35,6 +35,9 @@ func (c *core) deferUnknownReply(r *request) {
 	if r.hold == nil && r.hasPartnerOnOtherRoute() {
 		c.holdSuccessorsOfPieces(r.flow)
 	}
+	if r.transaction != nil && r.mustEnterHold() {
+		r.transaction.lostCount++
+	}
 	c.scheduleHold(r.hold)
 	c.finishRequest(r)
 }

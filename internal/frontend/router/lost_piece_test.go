@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 func TestAnsweredTransactionBlocksNoKey(t *testing.T) {
@@ -49,7 +50,11 @@ func TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered(t *testing.T) {
 		s.runTick()
 		s.expectSent("1:d=3")
 		s.sent[0].done(outcome)
-		s.expectSent("1:a", "1:a=2")
+		if outcome.Outcome == replica.OutcomeReturned {
+			s.expectSent("[0:b=1]", "[1:a=1]", "1:a", "1:a=2")
+		} else {
+			s.expectSent("1:a", "1:a=2")
+		}
 	}
 }
 

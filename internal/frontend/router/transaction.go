@@ -27,6 +27,11 @@ type transaction struct {
 	dispatchTime  time.Duration
 	// remote is valid while the transaction is in remoteTransactions.
 	remote *link
+	// lostCount is the number of lost pieces that a hold awaited. successors has the values of overtakingKeys for the keys of the lost pieces.
+	lostCount  int
+	successors []*transaction
+	// isRestarted is set, with isAnswered, once the task has gone to a hold without its lost pieces.
+	isRestarted bool
 }
 
 // routeMultiSlotTask starts t as one request if one partition owns its slots, and otherwise as a transaction.
@@ -121,14 +126,12 @@ func (c *core) runDeferredSteps() {
 func (c *core) advanceTransaction(t *transaction) {
 	switch {
 	case slices.Contains(t.pieces, nil):
-		c.refusePieces(t, ReplyNoQuorum)
-	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.state != stateWaiting }):
-	case slices.ContainsFunc(t.pieces, (*request).mustEnterHold):
-		c.holdTask(t.session, &t.task)
-		for _, r := range t.pieces {
-			r.isMoved = true
+		if !c.restartTransaction(t) && (!t.mayRestart() || !t.hasDispatchedPiece()) {
+			c.refusePieces(t, ReplyNoQuorum)
 		}
-		c.refusePieces(t, Reply{})
+	case t.hasDispatchedPiece():
+	case slices.ContainsFunc(t.pieces, (*request).mustEnterHold):
+		c.moveTransactionToHold(t)
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.flow.firstWaiting != r || r.flow.returnedCount > 0 }):
 	case slices.ContainsFunc(t.pieces, c.isBehindUnknownWrite):
 		c.refusePieces(t, replyBehindUnknown)
@@ -136,6 +139,22 @@ func (c *core) advanceTransaction(t *transaction) {
 	default:
 		c.dispatchTransaction(t)
 	}
+}
+
+// hasDispatchedPiece reports whether a piece is outstanding, or is returned and its flow has yet to drain.
+func (t *transaction) hasDispatchedPiece() bool {
+	return slices.ContainsFunc(t.pieces, func(r *request) bool { return r != nil && r.state != stateWaiting })
+}
+
+// moveTransactionToHold requires that t has no dispatched piece.
+func (c *core) moveTransactionToHold(t *transaction) {
+	c.holdTask(t.session, &t.task)
+	for _, r := range t.pieces {
+		if r != nil {
+			r.isMoved = true
+		}
+	}
+	c.refusePieces(t, Reply{})
 }
 
 // refusePieces answers the pieces that no replica holds.

@@ -8,12 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkCartsDuringPartnerPause sends carts on partitions 0 and 1 through the node of partition 2 at clientSite, and pauses
-// the node of partition 1 at site 0 meanwhile. Every partition keeps a majority, so it returns an error for a NOQUORUM.
+// the node of partition 1 at site 0 meanwhile. Every partition keeps a majority, so it returns an error unless all get OK.
 func (p procedure) checkCartsDuringPartnerPause(clientSite int) error {
 	const cartCount, interval, pauseDuration = 100, 10 * time.Millisecond, 3 * time.Second
 	const cartCountBeforePause = 20
@@ -39,16 +38,12 @@ func (p procedure) checkCartsDuringPartnerPause(clientSite int) error {
 	}
 	tasks.Wait()
 	p.t.Logf("the replies are %v", replies.counts)
-	testutil.RequireNoError(p.t, replies.checkCodes(cartCount, "OK", "OVERLOADED", "UNKNOWN", "NOQUORUM"))
-	if replies.counts["OK"] <= cartCountBeforePause {
-		p.t.Fatalf("%d carts got OK, expected more than the %d before the pause", replies.counts["OK"], cartCountBeforePause)
-	}
-	return replies.checkCodes(cartCount, "OK", "OVERLOADED", "UNKNOWN")
+	return replies.checkCodes(cartCount, "OK")
 }
 
 func TestPausedPartnerNodeCausesNoNoquorumAtItsSite(t *testing.T) {
 	runBootstrappedProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkCartsDuringPartnerPause(0) })
+		testutil.RequireNoError(t, p.checkCartsDuringPartnerPause(0))
 	})
 }
 
