@@ -248,13 +248,21 @@ func (r *Replica) repeatOffers() {
 		switch age := r.now.Monotonic - n.offeredAt; {
 		case !n.isIn(stateOffered):
 			return true
-		case age > timeout && !r.arePartnersExecuting(n.Partitions, r.now.Monotonic-timeout) || age > r.limits.SilenceTimeout/2 && slices.ContainsFunc(n.Partitions, r.isPartnerDisconnected):
+		case age > timeout && !r.mayAwaitFailover(n.request) && !r.arePartnersExecuting(n.Partitions, r.now.Monotonic-timeout) ||
+			age > r.limits.SilenceTimeout/2 && slices.ContainsFunc(n.Partitions, r.isPartnerDisconnected):
 			n.refuseRequest(OutcomeReturned)
 		case age > r.limits.IdleInterval:
 			r.sendOffer(n)
 		}
 		return false
 	})
+}
+
+// mayAwaitFailover reports whether this partition has had a new epoch within the failover timeout, and q has over a round left.
+// A site's failure affects all partitions, so a partner's failover may have restarted with that epoch.
+func (r *Replica) mayAwaitFailover(q *request) bool {
+	latest := r.epochs.getLatest()
+	return latest != nil && r.now.Monotonic-latest.learnedAt <= r.getFailoverTimeout() && q.deadline-r.now.Monotonic > r.roundTimeout
 }
 
 func (r *Replica) receiveOffer(id uint64, received offer) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -56,12 +54,9 @@ func runStaggeredFailures(t *testing.T, gap time.Duration) map[replica.Outcome]i
 func TestStaggeredFailuresOfThreeSitesFailNoTransactionElsewhere(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	knownissue.ExpectIntermittentFailure(t, func() error {
-		for _, gap := range []time.Duration{680 * time.Millisecond, 600 * time.Millisecond} {
-			if counts := runStaggeredFailures(t, gap); counts[replica.OutcomeNoQuorum]+counts[replica.OutcomeUnknown] > 0 {
-				return fmt.Errorf("with a gap of %v the outcomes are %v; expected neither OutcomeNoQuorum nor OutcomeUnknown", gap, counts)
-			}
+	for _, gap := range []time.Duration{680 * time.Millisecond, 600 * time.Millisecond} {
+		if counts := runStaggeredFailures(t, gap); counts[replica.OutcomeNoQuorum]+counts[replica.OutcomeUnknown] > 0 {
+			t.Errorf("with a gap of %v the outcomes are %v; expected neither OutcomeNoQuorum nor OutcomeUnknown", gap, counts)
 		}
-		return nil
-	})
+	}
 }
