@@ -135,7 +135,7 @@ func (m *machine) checkpointExchangeRows(position order.Position) map[string][]b
 	return rows
 }
 
-// isLate reports whether the proposal at position, which m is about to execute, is suspended.
+// isLate reports whether the proposal at position, which m is about to execute, is suspended, and the stable position has passed it.
 func (m *machine) isLate(position order.Position) bool {
-	return m.node.cluster.partitions != nil && m.node.replica.IsSuspended(position)
+	return m.node.cluster.partitions != nil && m.node.replica.IsSuspended(position) && !m.node.replica.GetStablePosition().IsBefore(position)
 }
