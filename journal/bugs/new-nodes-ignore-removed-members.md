@@ -9,4 +9,4 @@
 **Attempt, undone.** The node that ran the steps listed the reachable members that the file removes, and the command added them to the roster. That node can belong to a lost cluster, so an empty node [joined one](empty-node-joins-lost-cluster.md).
 Two further guards each left a case. Serving old values is worse than this wait, which smaller changes avoid.
 
-**Test.** `nodesim.TestRemovedNodesConfirmFoundingToSuccessors` is expected to fail.
+**Test.** `nodesim.TestRemovedNodesConfirmBootstrapToSuccessors` is expected to fail.

@@ -33,3 +33,11 @@ The batch would have to be divided after its fence. Expected to fail: `TestWaiti
 Such a read is [no longer proposed](carts-get-noquorum-with-a-majority.md#the-second-set-of-fixes) once its key is two rounds behind, which narrows the window from 1 s to 0.4 s on short links.
 A fix needs a kind of read proposal that has no effect, and that is retried as today's kind if it meets an expired key. Its connection's later writes could then not name it, and would wait a round trip for it.
 That changes the protocol, and was not built. Expected to fail: `TestReadBehindAWaitingCartBlocksNoOtherKey`.
+
+**Other keys on a connection that also sends carts.** A model that fixed the paused partner's refusals reproduced in the node simulator what the [first measurement](../design/transactions-across-partitions.md#measurements) showed.
+With a cart and a `SET` every 10 ms on one connection, 15 to 19 of 500 `SET`s got `-OVERLOADED` or `-NOQUORUM` in each of eight seeds. At a site whose partner node was killed, 102 did in one run.
+With the carts on another connection none did, so load is not needed. That this caused the refusals of that measurement is an inference.
+
+By reading, a flow sends nothing while it has a returned piece, or must change its route, until its outstanding requests are answered. The committed pieces among those are answered only at their deadline, and a request that has waited for 2 s is refused.
+A fix must let requests on other keys pass, although a flow has one route and one order. That was not tried.
+Expected to fail: `TestPartnerOutageRefusesNoOtherKeyOnTheConnectionOfCarts`. Its control is `TestPartnerOutageRefusesNoOtherKeyOnAnotherConnection`.

@@ -56,6 +56,8 @@ Other replies do not wait. `TestSalvageHasWriteThatIsAcknowledgedWithATransactio
 **Limits.** Cluster version 1 has no inputs in its log, so its window stays 8 s; `TestSalvageHasWriteBehindATransactionUnderClusterVersion1` is expected to fail. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
 
 If a node's disk hangs, the committed writes that wait for its sync get `-UNKNOWN` at their deadline. With 24 connections that were 2 to 6 writes in each of 7 hangs, and none in 3 hangs before this fix.
+A reply after a timeout would let a salvage lack an acknowledged write again. A peer's sync would suffice, but no message reports the inputs that a peer has synced, and none was added.
+`TestHungDiskGivesNoUnknownToWriteBehindACart` is expected to fail, with 7 such writes in each of eight seeds. Its control, `TestHungDiskGivesNoUnknownToWriteBesideACart`, writes other keys and has none.
 
 ## A transaction that the lost partition acknowledged
 

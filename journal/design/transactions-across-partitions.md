@@ -66,6 +66,7 @@ beside 1,000 carts a second on distinct keys. Two of the three nodes of partitio
 
 The cause of the refusals at the start is not established. It is not the throttle following a refused piece, which the router excludes.
 A later run of 13 s at the same rates, with round trips of 128 ms and the carts on connections of their own, refused no such write. The slowest took 600 ms.
+The node simulator refuses such writes [only on a connection that also sends carts](../bugs/partner-outage-spreads.md#open).
 
 | Crash of the carts' site on ring7, three partitions | In flight | All decided after |
 | --- | --- | --- |
