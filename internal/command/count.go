@@ -39,6 +39,22 @@ func ApplyExpiryBounds(readListing func(tombstone order.Milliseconds) ([]byte, E
 	return reply
 }
 
+// ReadPartitionListing is ReadSnapshotPart for one of several partitions, whose present lower end is lowerEnd. A tombstone far beyond that may be
+// from a later cluster time, so the listing is refused if tombstone expires a key that the partition's own tombstones do not (rule S10).
+func ReadPartitionListing(rows KeyCounter, now order.Interval, lowerEnd order.Timestamp, tombstone order.Milliseconds, payload []byte) (reply []byte, bounds ExpiryBounds) {
+	if tombstone-order.ConvertTimestamp(lowerEnd) <= maxReportedTimeError {
+		return ReadSnapshotPart(rows, now, tombstone, payload)
+	}
+	reply = ApplyExpiryBounds(func(ownTombstone order.Milliseconds) ([]byte, ExpiryBounds) {
+		reply, bounds = ReadSnapshotPart(rows, now, ownTombstone, payload)
+		return reply, bounds
+	})
+	if bounds.MergeBounds(ExpiryBounds{LatestTombstone: tombstone}); bounds.HasConflict() {
+		return []byte(replyUnknownTime), ExpiryBounds{}
+	}
+	return reply, bounds
+}
+
 // ReadSnapshotPart is one pass of ReadSnapshot, which also omits the keys whose deadline is not after tombstone.
 func ReadSnapshotPart(rows KeyCounter, now order.Interval, tombstone order.Milliseconds, payload []byte) (reply []byte, bounds ExpiryBounds) {
 	x, err := acquireExecutor(nil, now, payload)

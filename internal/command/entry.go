@@ -186,6 +186,8 @@ func (x *executor) applyExpiry(e *entry) *entry {
 		} else {
 			x.expireEntry(e)
 		}
+	} else if e.HasValue && e.IsExpired(x.now.uncertainTombstone+1) { // Rule S10. The program then has no effect.
+		x.hasUnknownTime = true
 	}
 	return e
 }

@@ -69,7 +69,7 @@ func (x *executor) admitUnlistedKey(key []byte) error {
 			return errCopiedSize
 		}
 	}
-	if raisesTime := e.storedTombstone != 0 && e.storedTombstone >= x.now.earliest; raisesTime || e.IsExpired(x.now.earliest) {
+	if raisesTime := x.now.isRaisedBy(e.storedTombstone); raisesTime || e.IsExpired(x.now.earliest) {
 		x.lateKeys = append(x.lateKeys, bytes.Clone(key))
 		x.scripts.needsRerun = x.scripts.needsRerun || raisesTime || len(e.Refunds) > 0
 	}

@@ -123,3 +123,58 @@ func TestRenameFromOpenIntervalNeedsCloseLowerEnds(t *testing.T) {
 		}
 	}
 }
+
+// newDatabaseWithLaterTombstone returns a database in which b is held for 5 s, and a has a tombstone that is 10 s ahead.
+func newDatabaseWithLaterTombstone(t *testing.T) *database {
+	d := newPartitionedDatabase(t, 3)
+	d.runScript("SET b held EX 5 \n SET {b}long held EX 60 \n SET a held EX 10 \n advance 11s \n GET a => nil")
+	d.now = d.now.Add(-11 * time.Second)
+	return d
+}
+
+// The key b is in the first partition, whose open interval contains the time of the second.
+func TestUncertainTombstoneRefusesOnlyTransactionsWithAKeyThatItExpires(t *testing.T) {
+	const refusal = "-NOQUORUM no majority"
+	for line, expected := range map[string]string{
+		"MSETNX a 1 b 1":       refusal,
+		"DEL b a":              refusal,
+		"ONCE token DEL a b":   refusal,
+		"MSETNX a 1 {b}long 1": ":0",
+		"MSETNX a 1 {b}new 1":  ":1",
+	} {
+		d := newDatabaseWithLaterTombstone(t)
+		operation, err := command.Compile(commandtest.SplitArguments(line), d.options)
+		testutil.RequireNoError(t, err)
+		d.above = 11 * time.Second
+		pieces := d.buildPieces(operation)
+		d.now, d.above = d.now.Add(11*time.Second), 0
+		if reply := d.exchangeInputs([]command.Operation{pieces[0], d.buildPieces(operation)[1]})[0].Reply; !strings.HasPrefix(string(reply), expected) {
+			t.Errorf("%s replied %q; expected %s", line, reply, expected)
+		}
+		d.now = d.now.Add(-11 * time.Second)
+		d.runScript("GET b => held")
+	}
+}
+
+func TestListingIsRefusedOnlyIfAnUncertainTombstoneExpiresAKey(t *testing.T) {
+	d := newDatabase(t)
+	d.runScript("SET early 1 EX 1 \n SET expired 1 EX 10 \n SET ended 1 EX 5 \n SET hold 1 EX 20")
+	now := d.getInterval()
+	d.runScript("advance 11s \n GET expired => nil")
+	for _, test := range []struct {
+		pattern  string
+		lead     time.Duration
+		expected string
+	}{
+		{"early", 2 * time.Second, "*0"},
+		{"early", 3 * time.Second, "-NOQUORUM"},
+		{"*", 15 * time.Second, "*1\r\n$4\r\nhold"}, // The partition's own tombstone expires the others.
+		{"*", 25 * time.Second, "-NOQUORUM"},
+	} {
+		tombstone := order.ConvertTimestamp(now.Earliest.Add(test.lead))
+		reply, _ := command.ReadPartitionListing(d.state, now, now.Earliest, tombstone, compileLine(t, "KEYS "+test.pattern).Payload)
+		if !strings.HasPrefix(string(reply), test.expected) {
+			t.Errorf("KEYS %s with a tombstone %v ahead replied %q; expected %q", test.pattern, test.lead, reply, test.expected)
+		}
+	}
+}

@@ -52,12 +52,14 @@ type interval struct {
 	isConflicting bool
 	// hasDistantLowerEnds means that they may differ: the participants' lower ends are over maxReportedTimeError apart.
 	hasDistantLowerEnds bool
+	// uncertainTombstone, unless zero, is the latest tombstone that has not raised earliest because of hasDistantLowerEnds.
+	uncertainTombstone order.Milliseconds
 }
 
 func convertInterval(now order.Interval) interval {
 	return interval{
 		order.ConvertTimestamp(now.Earliest), order.ConvertTimestamp(now.Latest), order.ConvertDuration(now.LegacyDelay), order.ConvertDuration(now.UnixOffset),
-		now.HasPendingStep, now.Uptime, now.BoundTime, false, false,
+		now.HasPendingStep, now.Uptime, now.BoundTime, false, false, 0,
 	}
 }
 

@@ -29,11 +29,21 @@ const (
 )
 
 // raiseInterval moves the interval past a deadline that another proposal has found to be in the past. If the participants'
-// times conflict, it may not have passed in the others.
+// times conflict, it has not passed in all of them. If they may conflict, applyExpiry refuses each key that it would expire.
 func (x *executor) raiseInterval(tombstone order.Milliseconds) {
-	if tombstone != 0 && tombstone >= x.now.earliest && !x.now.isConflicting {
-		x.now.earliest, x.now.latest = tombstone+1, max(x.now.latest, tombstone+1)
+	if !x.now.isRaisedBy(tombstone) {
+		return
 	}
+	if x.now.latest = max(x.now.latest, tombstone+1); x.now.hasDistantLowerEnds {
+		x.now.uncertainTombstone = tombstone
+	} else {
+		x.now.earliest = tombstone + 1
+	}
+}
+
+// isRaisedBy reports whether raiseInterval would change i.
+func (i *interval) isRaisedBy(tombstone order.Milliseconds) bool {
+	return tombstone > i.uncertainTombstone && tombstone >= i.earliest && !i.isConflicting
 }
 
 // clearTombstones removes the tombstones up to i.amount; with OptionIfLater, only those beyond the upper end.

@@ -11,7 +11,7 @@ import (
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
 // It omits the keys that had expired at expiryTime, or that tombstone expires unless it is beyond the upper end.
-// A reply with keys has passed command.AddExpiryBounds.
+// command.ReadPartitionListing can refuse instead. A reply with keys has passed command.AddExpiryBounds.
 func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, tombstone order.Milliseconds, payload []byte) router.Reply {
 	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
 		return router.ReplyRestoring
@@ -29,8 +29,9 @@ func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime ord
 	if tombstone > order.ConvertTimestamp(now.Latest) { // It is from a partition whose cluster time is ahead (rule S10).
 		tombstone = 0
 	}
-	now.Earliest = min(now.Earliest, expiryTime)
+	lowerEnd := now.Earliest
+	now.Earliest = min(lowerEnd, expiryTime)
 	return p.scanSnapshot(ctx, pin.Snapshot, now, func(rows command.KeyCounter, now order.Interval) []byte {
-		return command.AddExpiryBounds(command.ReadSnapshotPart(rows, now, tombstone, payload))
+		return command.AddExpiryBounds(command.ReadPartitionListing(rows, now, lowerEnd, tombstone, payload))
 	})
 }

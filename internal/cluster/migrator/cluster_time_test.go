@@ -1,12 +1,10 @@
 package migrator
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 func TestClusterTimesAreComparedOnlyWithUpperEnds(t *testing.T) {
@@ -28,11 +26,14 @@ func TestClusterTimesAreComparedOnlyWithUpperEnds(t *testing.T) {
 }
 
 func TestSlotsDoNotMoveFromOpenIntervalToLaterClusterTime(t *testing.T) {
-	source := order.Interval{Earliest: order.Timestamp(time.Hour), Latest: order.Timestamp(3 * time.Hour)}
-	knownissue.ExpectFailure(t, func() error {
-		if checkSameClusterTime(source, order.NewInstant(source.Latest), source) == nil {
-			return errors.New("checkSameClusterTime accepted a destination whose lower end is two hours beyond that of the source")
+	open := order.Interval{Earliest: order.Timestamp(time.Hour), Latest: order.Timestamp(3 * time.Hour)}
+	for lead, isAccepted := range map[time.Duration]bool{2 * time.Hour: false, 3 * time.Second: false, time.Second: true} {
+		closed := order.NewInstant(open.Earliest.Add(lead))
+		if err := checkSameClusterTime(open, closed, open); (err == nil) != isAccepted {
+			t.Errorf("checkSameClusterTime returned %v for a destination with lead %v; expected acceptance to be %t", err, lead, isAccepted)
 		}
-		return nil
-	})
+		if err := checkSameClusterTime(closed, open, closed); (err == nil) != isAccepted {
+			t.Errorf("checkSameClusterTime returned %v for a source with lead %v; expected acceptance to be %t", err, lead, isAccepted)
+		}
+	}
 }

@@ -388,5 +388,10 @@ func checkSameClusterTime(before, remote, after order.Interval) error {
 	if remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep || before.Earliest.Sub(remote.Latest) > clock.MaxFollowedStep {
 		return fmt.Errorf("the cluster time of the destination differs by %v; run 'onetrip accept-time' once the wall clocks are right", remote.Earliest.Sub(before.Earliest).Round(time.Second))
 	}
+	// An open interval can contain a later cluster time. Closed ones that pass the check above have closer lower ends.
+	const maxLowerEndGap = 2 * clock.MaxFollowedStep
+	if gap := max(remote.Earliest.Sub(after.Earliest), before.Earliest.Sub(remote.Earliest)); gap > maxLowerEndGap {
+		return fmt.Errorf("the lower bounds of the cluster times of the source and the destination differ by %v; repair the wall clocks, or start the nodes that are down", gap.Round(time.Second))
+	}
 	return nil
 }

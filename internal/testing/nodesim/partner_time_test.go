@@ -7,8 +7,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // In these tests the slot of {b} is in partition 0, whose clocks are right, and that of {a} in partition 1, which is two hours ahead.
@@ -48,6 +46,8 @@ func TestKeysListsHoldsWhileAnotherPartitionIsAhead(t *testing.T) {
 	})
 }
 
+const unknownTimeReply = "NOQUORUM no majority of sites has agreed on the time"
+
 // rebootWithOpenInterval stores the hold {b}seat, and reboots four of five sites. Two clocks of partition 0 are then ahead, so its
 // interval contains the time of partition 1, of which three are. It returns once {a}seat has a tombstone of that time.
 func (p procedure) rebootWithOpenInterval() {
@@ -71,16 +71,25 @@ func (p procedure) rebootWithOpenInterval() {
 	p.requireFirstReply(m, "held", "GET", "{b}seat")
 }
 
+// The nodes cannot tell whether {b}seat has expired, so they refuse until the sweep has cleared the tombstone.
 func TestTombstoneOfLaterPartitionEndsNoHoldInOpenInterval(t *testing.T) {
-	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 5, 2, func(_ *testing.T, p procedure) {
+		m := p.Sites[0][0]
 		p.rebootWithOpenInterval()
-		knownissue.ExpectFailure(t, func() error { return p.checkReply("0", "1", "MSETNX", "{a}seat", "1", "{b}seat", "1") })
+		p.requireFirstReply(m, unknownTimeReply, "MSETNX", "{a}seat", "1", "{b}seat", "1")
+		p.requireFirstReply(m, unknownTimeReply, "MGET", "{a}seat", "{b}seat")
+		time.Sleep(settlingDuration)
+		p.requireFirstReply(m, "0", "MSETNX", "{a}seat", "1", "{b}seat", "1")
+		p.requireFirstReply(m, "held", "GET", "{b}seat")
 	})
 }
 
 func TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead(t *testing.T) {
-	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 5, 2, func(_ *testing.T, p procedure) {
+		m := p.Sites[0][0]
 		p.rebootWithOpenInterval()
-		knownissue.ExpectFailure(t, func() error { return p.checkReply("[{b}seat]", "[]", "KEYS", "*seat") })
+		p.requireFirstReply(m, unknownTimeReply, "KEYS", "*seat")
+		time.Sleep(settlingDuration)
+		p.requireFirstReply(m, "[{b}seat]", "KEYS", "*seat")
 	})
 }
