@@ -51,6 +51,6 @@ var clockFaultMutations = []mutation{
 		"> maxPartnerLead", "> 1000*maxPartnerLead",
 		"testing/nodesim.TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads"},
 	{"liveness: with local reads no clock steps to a suspended timestamp", "consensus/replica/partner_clock.go",
-		"maxLead = maxSuspendedLead", "maxLead = 1000 * maxSuspendedLead",
+		"> maxLead {", "> maxLead && r.leases.maxClockError == 0 {",
 		"testing/nodesim.TestSuspendedPieceOfLaterPartnerBlocksNoOtherTransactionWithLocalReads"},
 }

@@ -9,10 +9,6 @@ import (
 // partnerTimeDelay lets the peers' probes correct a clock first that is behind only at this node, as after a freeze.
 const partnerTimeDelay = 500 * time.Millisecond
 
-// maxSuspendedLead is the longest wait for a suspended timestamp under max_clock_error, with which a step turns local reads off.
-// It is the maximum age of the stored time bound, from which the clock continues after a reboot with earlier clocks.
-const maxSuspendedLead = time.Minute
-
 // clockSample is the time of a partner's offer, and that of its arrival. The zero value is no sample.
 type clockSample struct {
 	time       order.Timestamp
@@ -23,9 +19,6 @@ type clockSample struct {
 // clock has reached its timestamp, so the driver should step a clock that is far behind.
 func (r *Replica) TakePartnerTime() order.Timestamp {
 	maxLead := r.limits.GetMaxRequestTimeout()
-	if r.leases.maxClockError != 0 {
-		maxLead = maxSuspendedLead
-	}
 	// Each offer must exceed a suspended timestamp (rule X1). That is this far ahead only after a reboot with earlier clocks,
 	// or a restart that has undone a step to a partner's clock.
 	if suspended := r.transactions.suspension.highestTimestamp; r.IsServing() && r.now.Timestamp != 0 && suspended.Sub(r.now.Timestamp) > maxLead {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -56,6 +55,6 @@ func TestSuspendedPieceBlocksNoOtherTransactionAfterARebootWithLocalReads(t *tes
 
 func TestSuspendedPieceUnderAMinuteAheadBlocksNoOtherTransactionWithLocalReads(t *testing.T) {
 	runProcedure(t, 3, len(partitionTags), func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkTransactionBesideSuspendedPiece(40 * time.Second) })
+		testutil.RequireNoError(t, p.checkTransactionBesideSuspendedPiece(40*time.Second))
 	})
 }
