@@ -106,6 +106,9 @@ func (p *Partition) updateTokenClock() order.Interval {
 	return now
 }
 
+// GetTokenJumpTime is that of the replica's statemachine.Machine.
+func (p *Partition) GetTokenJumpTime() order.Timestamp { return p.options.Machine.GetTokenJumpTime() }
+
 func claimSlots(operations []command.Operation, owned slotmap.Table) []command.Operation {
 	for index := range operations {
 		operations[index].Claims = owned

@@ -162,7 +162,7 @@ func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, o
 	case err != nil:
 		return err
 	case cleared != nil && isFenced:
-		err = m.resumeImport(ctx, snapshot, cleared)
+		err = m.resumeImport(ctx, source, snapshot, cleared)
 	case cleared != nil:
 		if err = checkSameClusterTime(callTime, order.Interval{Earliest: cleared.Earliest, Latest: cleared.Latest}, m.Monitor.ReadInterval()); err == nil {
 			err = m.importSlots(ctx, source, cleared.Step)
@@ -183,7 +183,7 @@ func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition,
 		return err
 	}
 	defer func() { snapshot.Close() }()
-	writer, start := m.newImportWriter(ctx, snapshot, step), time.Now()
+	writer, start := m.newImportWriter(ctx, source, snapshot, step), time.Now()
 	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
 		return err
 	}
@@ -226,8 +226,8 @@ func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *s
 }
 
 // resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
-func (m *Migrator) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
-	writer, start := m.newImportWriter(ctx, snapshot, cleared.Step), time.Now()
+func (m *Migrator) resumeImport(ctx context.Context, source *partition.Partition, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
+	writer, start := m.newImportWriter(ctx, source, snapshot, cleared.Step), time.Now()
 	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
 		return err
 	}
@@ -361,10 +361,10 @@ func (m *Migrator) newRowWriter(ctx context.Context, target placement.PartitionI
 	})
 }
 
-// newImportWriter returns the writer that copies the slots of last from snapshot, or from a later one of its partition.
-func (m *Migrator) newImportWriter(ctx context.Context, snapshot *statemachine.Snapshot, last command.SlotMigrationStep) *migration.Writer {
+// newImportWriter returns the writer that copies the slots of last from snapshot, or from a later one of source.
+func (m *Migrator) newImportWriter(ctx context.Context, source *partition.Partition, snapshot *statemachine.Snapshot, last command.SlotMigrationStep) *migration.Writer {
 	writer := m.newRowWriter(ctx, last.Slots[0].Owner, last)
-	writer.TokenRebase = rowformat.NewTokenRebase(snapshot, m.Monitor.ReadInterval().Earliest, m.TokenRetention)
+	writer.TokenRebase = rowformat.NewTokenRebase(snapshot, m.Monitor.ReadInterval().Earliest, source.GetTokenJumpTime(), m.TokenRetention)
 	return writer
 }
 

@@ -17,20 +17,22 @@ func (r *BoundRecord) GetReachedTime(retention time.Duration) order.Milliseconds
 	return order.Milliseconds(min(r.Next.CreatedAt+retention.Milliseconds(), r.Next.Deadline))
 }
 
-// TokenRebase converts the long tokens of a slot move from their source's token clock to the lower end, which
+// TokenRebase converts the tokens of a slot move from their source's token clock to the lower end, which
 // no token clock exceeds (rule S11). The zero value changes no row.
 type TokenRebase struct {
-	retention, sourceTime, lowerEnd order.Milliseconds
+	retention, sourceTime, lowerEnd, jumpTime order.Milliseconds
 }
 
 // NewTokenRebase returns the TokenRebase for the partition whose rows are in source. retention is token_retention.
-func NewTokenRebase(source RowScanner, lowerEnd order.Timestamp, retention time.Duration) TokenRebase {
+// jumpTime is the lower end at the start of the source's token clock, or after its last forward jump.
+func NewTokenRebase(source RowScanner, lowerEnd, jumpTime order.Timestamp, retention time.Duration) TokenRebase {
 	record := scanBoundRecord(source)
-	return TokenRebase{order.ConvertDuration(retention), record.GetReachedTime(retention) - order.ConvertDuration(MaxTokenTimeJump), order.ConvertTimestamp(lowerEnd)}
+	sourceTime := record.GetReachedTime(retention) - order.ConvertDuration(MaxTokenTimeJump)
+	return TokenRebase{order.ConvertDuration(retention), sourceTime, order.ConvertTimestamp(lowerEnd), order.ConvertTimestamp(jumpTime)}
 }
 
-// ShiftLongToken returns row unchanged, unless it is a client's unexpired token that outlasts token_retention. Any other token
-// has lasted its retention by the time that a token clock follows a jump.
+// ShiftLongToken returns row unchanged, unless it is a client's unexpired token that outlasts token_retention, or precedes jumpTime.
+// The lower end measures the age of any other token, which has lasted its retention by the time that a token clock follows a later jump.
 func (r TokenRebase) ShiftLongToken(row Row) Row {
 	isCompact := row.StorageKey[0] == RowCompactToken
 	if len(row.Value) == 0 || !isCompact && !IsLegacyToken(row.StorageKey) || row.Value[0]&tokenIsExpired != 0 {
@@ -57,7 +59,7 @@ func (r TokenRebase) ShiftLongToken(row Row) Row {
 }
 
 func (r TokenRebase) computeShift(createdAt, deadline order.Milliseconds) order.Milliseconds {
-	if deadline-createdAt <= r.retention {
+	if deadline-createdAt <= r.retention && createdAt >= r.jumpTime {
 		return 0
 	}
 	return max(r.lowerEnd-max(createdAt, r.sourceTime), 0)

@@ -84,6 +84,7 @@ type Machine struct {
 	snapshotRequests []snapshotRequest
 	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
 	trackedChanges   atomic.Pointer[changeQueue]       // of the latest TakeTrackedSnapshot, or nil
+	tokenJumpTime    atomic.Int64                      // see GetTokenJumpTime
 
 	spillDirectory string
 	transferCount  int // names the files of each transfer

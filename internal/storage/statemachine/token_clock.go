@@ -100,7 +100,11 @@ func (m *Machine) UpdateTokenClock(lowerEnd order.Timestamp, uptime, retention t
 	m.sweep.tokenRetention, m.sweep.tokenClock.findStartLimit = retention, m.findTokenStartLimit
 	m.sweep.tokenDelay = m.sweep.tokenClock.computeDelay(lowerEnd, m.sweep.readReachedTokenTime(retention), uptime, retention)
 	m.sweep.timeSinceJump = uptime - m.sweep.tokenClock.jumpedAt
+	m.tokenJumpTime.Store(int64(lowerEnd.Add(-m.sweep.timeSinceJump)))
 }
+
+// GetTokenJumpTime returns the lower end at the first UpdateTokenClock or after its last forward jump, or zero. Any goroutine may call it.
+func (m *Machine) GetTokenJumpTime() order.Timestamp { return order.Timestamp(m.tokenJumpTime.Load()) }
 
 // isIndexedTokenKept reports whether tokenKey, which is due in the expiry index, is a client's token whose retention has not elapsed since the
 // start or the last jump. The bound, from which the token clock continues, may have been ahead of that token since its creation.

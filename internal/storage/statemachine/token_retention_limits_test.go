@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -59,7 +58,7 @@ func (d *driver) sweepBetween(startTime order.Timestamp, first, last time.Durati
 
 // copySlot writes the rows of key's slot in source, as a slot move does.
 func (d *driver) copySlot(source *driver, key string) {
-	slot, rebase := slotmap.GetSlot([]byte(key)), rowformat.NewTokenRebase(source.store, source.sweep.now, clockTestRetention)
+	slot, rebase := slotmap.GetSlot([]byte(key)), rowformat.NewTokenRebase(source.store, source.sweep.now, source.GetTokenJumpTime(), clockTestRetention)
 	rowformat.ScanRows(source.store, slot, slot, func(row rowformat.Row) bool {
 		operation, err := command.CompileRows([]rowformat.Row{rebase.ShiftLongToken(row.Clone())}, command.RowOptions{Mode: command.RowModeCopy})
 		testutil.RequireNoError(d.t, err)
@@ -236,5 +235,19 @@ func TestTokenMovedAfterSecondRebootWithClocksAheadLastsItsRetention(t *testing.
 		return checkRepeatedPayment(target)
 	}
 	testutil.RequireNoError(t, checkRepeat(0))
-	knownissue.ExpectFailure(t, func() error { return checkRepeat(2 * longTokenRetention) })
+	testutil.RequireNoError(t, checkRepeat(clockTestRetention/2))
+	testutil.RequireNoError(t, checkRepeat(2*longTokenRetention))
+}
+
+// A shift would change the digests by which a resumed move keeps its copied rows.
+func TestSlotMoveShiftsNoOrdinaryTokenCreatedAfterTheStart(t *testing.T) {
+	source, target := openDriver(t), openDriver(t)
+	startTime := source.position.Timestamp
+	source.sweepAt(startTime, 0)
+	source.requirePayment("long", clockTestRetention, ":-30")
+	source.sweepAt(startTime, clockTestRetention/2)
+	target.copySlot(source, "wallet")
+	target.sweepAt(startTime, 0)
+	target.sweepAt(startTime, clockTestRetention+time.Minute)
+	target.requirePayment("long", clockTestRetention, ":-60")
 }
