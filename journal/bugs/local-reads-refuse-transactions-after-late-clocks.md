@@ -24,7 +24,7 @@ Every `MSET` across the partitions 0 and 2 got `-NOQUORUM` until partition 1 ret
 
 **Cause.** Partition 0 had stepped, so its suspended pieces were two hours beyond its stored time bound. The restart undid the step. Each offer must exceed those pieces (rule X1), and with `max_clock_error` no clock stepped to one.
 
-**Fix.** With `max_clock_error`, a clock steps to a suspended timestamp that is over a minute ahead. A smaller lead is awaited, as after a reboot with late clocks. No message or execution changes.
+**Fix.** With `max_clock_error`, a clock stepped to a suspended timestamp that was over a minute ahead. A smaller lead was awaited, as after a reboot with late clocks. No message or execution changes.
 
 **Cost.** That restart no longer restores local reads while such a piece is suspended.
 
@@ -36,10 +36,12 @@ Every `MSET` across the partitions 0 and 2 got `-NOQUORUM` until partition 1 ret
 
 **Symptom.** The same sequence, with clocks 40 s ahead and a reboot of the healthy partitions. Every cart between those two got `-NOQUORUM` for the 13 s until partition 1 returned. It ran once.
 
-**Cause.** By reading, `Replica.TakePartnerTime` reports a suspended timestamp under `max_clock_error` only if its lead exceeds `maxSuspendedLead`, a minute.
-Each offer must still exceed that timestamp (rule X1), so transactions are refused until the clock is near it, for at most a minute.
+**Cause.** `Replica.TakePartnerTime` reported a suspended timestamp under `max_clock_error` only if its lead exceeded a minute.
+Each offer must still exceed that timestamp (rule X1), so transactions were refused until the clock was near it.
 
-**State.** Open. No fix was attempted.
+**Fix.** That threshold is removed. With or without `max_clock_error`, a clock steps to a suspended timestamp that is over a request timeout ahead, which takes a clock fault.
 
-**Test.** `nodesim.TestSuspendedPieceUnderAMinuteAheadBlocksNoOtherTransactionWithLocalReads` is an expected failure.
+**Cost.** After such a step, reads take a round trip for twenty times its length, so for up to 20 minutes where transactions were refused for up to one.
+
+**Test.** `nodesim.TestSuspendedPieceUnderAMinuteAheadBlocksNoOtherTransactionWithLocalReads`.
 Its control, `nodesim.TestSuspendedPieceBlocksNoOtherTransactionAfterARebootWithLocalReads`, has the same faults with right clocks.

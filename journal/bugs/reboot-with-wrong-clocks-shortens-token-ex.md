@@ -54,13 +54,22 @@ The token clock continued from the bound, and the token was short by the bound's
 From cluster version 2 on, a moved or restored token gets a row in the expiry index while the bound is over 1 s beyond the proposal's lower end. A shared row must stay compact, so its deadline is later by that lead.
 With right clocks no bound is that far ahead, unless the interval is open. Each token that moves then costs a proposal of the sweep.
 
+## A move after the second fault
+
+A token with the ordinary `token_retention` was still short by the bound's lead, if it moved into that partition after the second fault. Its write, that reboot and the move were all within one retention.
+The destination's clocks are ahead, so it cannot see the lead, and the source shifted only long tokens.
+
+The source now also shifts each token that was created before its token clock started, or last jumped. The lower end measures the age of every later one. The released row format has that shift, so it needs no cluster version.
+The tests are `TestTokenMovedAfterSecondRebootWithClocksAheadLastsItsRetention` and `TestSlotMoveShiftsNoOrdinaryTokenCreatedAfterTheStart`.
+
+| Option, by reasoning | Gap |
+| --- | --- |
+| Shift every token while the token clock is behind the lower end | That holds for one retention after most starts, and would include the new tokens |
+| Shift by the difference of both partitions' bounds | The destination's token clock runs on while its bound stays |
+
 ## Limits
 
-A token with the ordinary `token_retention` can still be short by the bound's lead, if it moves into that partition after the second fault. The lead must then be below its remaining time, so its write, that reboot and the move are all within one retention.
-The destination's clocks are ahead, so it cannot see the lead, and the source shifts only long tokens. `TestTokenMovedAfterSecondRebootWithClocksAheadLastsItsRetention` is expected to fail.
-
-The source could shift every token while its token clock is behind its lower end. I did not build that, since it holds for one retention after most starts.
-The digests of all buckets with a token would then differ, so a resumed move would copy them again while its slots are paused.
+With right clocks, a move within one retention of its coordinator's start keeps the earlier tokens longer, by their age at most. If that move is resumed, it copies their buckets again while its slots are paused, since the digests differ.
 
 ## Tests
 

@@ -15,7 +15,7 @@ Each partition has its own token clock. That of a partition without a long token
 ## Fix
 
 - The source adds to the dates of each long token the distance from its stored bound, or from the token's creation if that is later, to its lower end. No token clock is ahead of the lower end, so the destination's is irrelevant.
-  A token within `token_retention` needs nothing, since no token clock follows a jump sooner. The released row format has such a shift, so this needs no cluster version. A row with records of several users lasts as long as each shifted one.
+  A token within `token_retention` needs nothing after [a single fault](reboot-with-wrong-clocks-shortens-token-ex.md#a-move-after-the-second-fault), since no token clock follows a jump sooner. The released row format has such a shift, so this needs no cluster version. A row with records of several users lasts as long as each shifted one.
 - The token clock continues from the earliest horizon, and only if each of the partition's slots has one.
 
 | Option, by reasoning | Gap |

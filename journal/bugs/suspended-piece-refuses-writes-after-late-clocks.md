@@ -18,7 +18,7 @@ Each offer must exceed that timestamp too (rule X1), so transactions with health
 Applying the bound only to the keys of the suspended proposals was rejected. A write can also follow the piece through a pending proposal of several keys.
 
 **Cost.** Such a reboot does not reset protocol clocks that were ahead. Nothing expires by them.
-With `max_clock_error` a clock steps only to a piece that is over a minute ahead. It steps to the stored time bound, which is at most a minute older, and transactions across partitions wait for the rest.
+With `max_clock_error` a clock at first stepped only to the stored time bound, which is at most a minute older, and transactions across partitions waited for the rest.
 They were [also refused](local-reads-refuse-transactions-after-late-clocks.md) there, with or without a piece, if the reboot left the partitions with different times.
 
 **Tests.** Those of `nodesim/suspended_clock_test.go`. The ones with local reads and with a third partition each fail without one half of the fix.

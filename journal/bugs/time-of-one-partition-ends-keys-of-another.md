@@ -29,18 +29,27 @@ An export judges each range by the node that sends it, and an import stores a ke
 
 **Tests.** `nodesim/partner_time_test.go`, `command/piece_time_test.go` and `migrator.TestClusterTimesAreComparedOnlyWithUpperEnds`.
 
-## What remains
+## An open interval that contains the wrong time
 
 A conflict is not proven if one partition's interval is open and contains the wrong time of another. A model that reviewed the fix reproduced that on real processes.
 Four of five sites returned from a reboot, with two clocks of the first partition and three of the second two hours ahead. Holds of 600 s had been placed in the first before the reboot.
 With two wrong clocks in each partition, or with the fifth site up, no hold ended.
 
-| Symptom | State |
-| --- | --- |
-| `RENAME` into the later partition replied `OK`, and the key was gone | Fixed under cluster version 2. A key with a deadline changes its slot only if the participants' lower ends are within 2 s. By reading, that also refuses it if a minority of clocks that are behind keeps only one interval open |
-| `MSETNX` with a key that had just expired in the later partition replaced a hold | Open. `TestTombstoneOfLaterPartitionEndsNoHoldInOpenInterval` |
-| `KEYS` omitted all holds | Open. `TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead` |
-| The check of rule S5 lets slots move. No move was run in that state | Open. `TestSlotsDoNotMoveFromOpenIntervalToLaterClusterTime` |
-
 The nodes see the same samples if the later time is the right one, and the first partition has only a minority of wrong clocks. The tombstone must then apply, or a command shows a part of an expired cart.
-So only a refusal is right in both cases. It would also refuse carts and stop a resize under a fault that rule T1 tolerates, and was not built.
+So only a refusal is right in both cases. Each fix applies while two lower ends are over 2 s apart.
+
+| Symptom | Fix | Test |
+| --- | --- | --- |
+| `RENAME` into the later partition replied `OK`, and the key was gone | A key with a deadline does not change its slot | `TestRenameFromOpenIntervalNeedsCloseLowerEnds` |
+| `MSETNX` with a key that had just expired in the later partition replaced a hold | No tombstone raises the lower end. The transaction is refused if one would have expired a key | `TestTombstoneOfLaterPartitionEndsNoHoldInOpenInterval` |
+| `KEYS` omitted all holds | A partition applies its own tombstones, and refuses if another's would expire a further key | `TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead` |
+| The check of rule S5 let slots move. No move was run in that state | No batch starts, in either direction | `TestSlotsDoNotMoveFromOpenIntervalToLaterClusterTime` |
+
+The two tests on whole nodes had expected the hold in the first reply, which is wrong if the later time is the right one. They now require the refusal, and the hold once the tombstone is cleared.
+
+**Cost.** By reading, these refusals also occur if a minority of clocks that are behind keeps only one interval open, which rule T1 tolerates. A resize then waits until the clocks are repaired or the other nodes run.
+A transaction or `KEYS` is refused only while it names both a key with such a tombstone, which normally lasts 3 s, and a key with an earlier deadline. Each loaded key costs one more comparison.
+
+## What remains
+
+The fixes of transactions change execution, so they need cluster version 2.

@@ -87,7 +87,21 @@ Site t appends T to a key, and w appends W before it has heard of T.
 The other messages of t, w and x are lost. The four then have had the same messages at the same clock readings. In run 1 they must reply TW, so they do in run 2, where T was sent after the `-UNKNOWN`.
 
 That proof takes three frozen sites. Against a single one, rules T9 and T13 could cover every write: a voter rejects a timestamp that its clock has passed by 250 ms, and a seal needs another site's acceptance.
-Every write that a link or a queue delays by that much would then take two more round trips, and the write's site would log and send one more entry. I did not build that, since it adds load under overload, with right clocks.
+Every write that a link or a queue delays by that much would then take two more round trips, and the write's site would log and send one more entry.
+
+A later attempt built the voter's half: it rejects another site's write if, on arrival, its clock has passed the timestamp by the margin of rule 7. That passed the test above, and failed ten other tests of `internal/testing/sim`, so it was undone.
+
+| Test, with right clocks unless stated | Result |
+| --- | --- |
+| `TestRetransmissionsStartNoEpoch`, at round trips of 600 ms with 1% loss | 246 of 1,250 writes failed |
+| `TestRetransmissionsOnLongLinksFailNoWrite`, at 500 ms | 33 of 2,505 failed |
+| `TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere`, under `leader` | 98 of 218 failed |
+| `TestDefaultLimitsFitAnyRoundTrip`, at 600 ms without loss | The slowest write after a planned switch took 1.84 s, where 1.3 s is the limit |
+| `TestBurstOnSlowLinksIsSentOnlyOnce` and `TestBurstOnSlowLinksDoesNotBlockLaterWrites` | A write had no acknowledgement within 3 s |
+| `TestBareMajorityCommitsWithOneClockAhead`, with one voter an hour ahead | The first write got `-NOQUORUM` |
+
+A voter cannot tell a sender that was frozen for 300 ms from a message that was delayed for as long. Both have the same content, echoes included, and arrive at the same time. So any such rule also rejects every write that one retransmission delays.
+The write's site could raise its timestamp to the clocks in its peers' latest headers. By reasoning, that would pass the test, whose clock stays behind while messages arrive, but not help a site that has heard nothing since its freeze. It was not built.
 
 A change of epoch had [further gaps](unknown-write-follows-earlier-epoch.md).
 

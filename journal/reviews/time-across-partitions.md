@@ -6,7 +6,7 @@ A model that had not written 55ceca42, f1840df8 and 8381937f tested them on real
 
 | Case | Result |
 | --- | --- |
-| An open interval contains the wrong time of another partition | [Reproduced](../bugs/time-of-one-partition-ends-keys-of-another.md#what-remains). `RENAME` is fixed. Transactions, `KEYS` and slot moves have expected failures |
+| An open interval contains the wrong time of another partition | [Reproduced](../bugs/time-of-one-partition-ends-keys-of-another.md#an-open-interval-that-contains-the-wrong-time). `RENAME` is fixed. Transactions, `KEYS` and slot moves have expected failures |
 | The first transaction across partitions in an open interval | Its new wait can outlast the request. It got `-NOQUORUM` in 2 of 7 runs with two wrong clocks of five and one site down |
 
 ## What held

@@ -49,7 +49,7 @@ func TestSuspendedPieceBlocksNoOtherKeyAfterARebootWithLateClocks(t *testing.T) 
 	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) { p.requireWritesAfterRebootWithSuspendedPiece(-time.Hour) })
 }
 
-// With max_clock_error, the protocol clocks step only to the stored time bound, which is 45 s before the piece.
+// With max_clock_error, the protocol clocks start from the stored time bound, which is 45 s before the piece.
 func TestSuspendedPieceBlocksNoOtherKeyAfterARebootWithLateClocksAndLocalReads(t *testing.T) {
 	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		p.scenario.MaxClockError = time.Millisecond
