@@ -93,7 +93,7 @@ var tokenMutations = []mutation{
 		"mode != RowModeCopy || x.GetClusterVersion() < 2", "true",
 		"command.TestSlotMoveAfterRebootWithClocksAheadRepeatsNoToken"},
 	{"rule S11: a slot move shifts no long token", "cluster/migrator/migrator.go",
-		"m.Monitor.ReadInterval().Earliest, m.TokenRetention", "0, m.TokenRetention",
+		"m.Monitor.ReadInterval().Earliest, source.GetTokenJumpTime(), m.TokenRetention", "0, source.GetTokenJumpTime(), m.TokenRetention",
 		"testing/nodesim.TestResizeAfterRebootWithClocksAheadKeepsLongToken"},
 	{"rule S11: the token clock continues from the horizons of some slots", "storage/rowformat/token_time.go",
 		" || coveredCount < slots.CountSlots()", "",
