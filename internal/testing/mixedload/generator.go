@@ -119,6 +119,10 @@ func (g *generator) buildRead(target *object) *operation {
 
 // drawCommand returns a command, transaction or script that accesses each of objects once.
 func (g *generator) drawCommand(objects []*object) *operation {
+	return g.drawCommandOfMix(objects, g.Mix)
+}
+
+func (g *generator) drawCommandOfMix(objects []*object, mix Mix) *operation {
 	o, writePercent := g.newOperation(), drawElement(g.random, 0, 70, 100)
 	var tags []string
 	for _, target := range objects {
@@ -129,7 +133,7 @@ func (g *generator) drawCommand(objects []*object) *operation {
 			o.requests = append(o.requests, target.read)
 		}
 		o.keys, o.accesses, tags = append(o.keys, target.key), append(o.accesses, access{target, isWrite, len(o.requests) - 1}), append(tags, target.tag)
-		if isWrite && target.isCounter() && o.channel == "" && g.drawPercent(40) {
+		if isWrite && target.isCounter() && o.channel == "" && g.drawPercent(mix.PublishPercent) {
 			o.channel, o.requests = target.key, append(o.requests, request{"PUBLISH", target.key, o.id})
 		}
 	}
@@ -137,12 +141,12 @@ func (g *generator) drawCommand(objects []*object) *operation {
 		o.queue = g.getQueue()
 		o.keys, o.requests, tags = append(o.keys, o.queue), append(o.requests, request{"RPUSH", o.queue, o.id}), append(tags, g.getTag(0))
 	}
-	if o.isWrite && g.drawPercent(g.Mix.TokenPercent) {
+	if o.isWrite && g.drawPercent(mix.TokenPercent) {
 		o.token = o.id
 	}
 	switch {
-	case g.drawPercent(g.Mix.ScriptPercent):
-		g.wrapInScript(o, tags)
+	case g.drawPercent(mix.ScriptPercent):
+		g.wrapInScript(o, tags, mix.UnlistedKeyPercent)
 	case len(o.requests) > 1 || g.drawPercent(10):
 		o.wrapInTransaction()
 	default:
@@ -167,12 +171,19 @@ func (o *operation) wrapInTransaction() {
 }
 
 // wrapInScript sometimes lists only the slots of the keys, which are those of tags. A source that is also new needs a second attempt.
-func (g *generator) wrapInScript(o *operation, tags []string) {
+func (g *generator) wrapInScript(o *operation, tags []string, unlistedKeyPercent int) {
 	name, source, keys := "EVAL", scriptSource, o.keys
 	if !o.isWrite && g.drawPercent(70) {
 		name = "EVAL_RO"
 	}
-	if o.channel == "" && g.drawPercent(40) {
+	if o.channel == "" && unlistedKeyPercent > 0 {
+		source, keys = source+" -- "+o.id, slices.Clone(keys)
+		for index := range keys {
+			if g.drawPercent(unlistedKeyPercent) {
+				keys[index] = tags[index]
+			}
+		}
+	} else if o.channel == "" && g.drawPercent(40) {
 		source, keys = source+" -- "+drawElement(g.random, "undeclared", o.id), tags
 	}
 	commands, _ := json.Marshal(o.requests) // Strings always have an encoding.

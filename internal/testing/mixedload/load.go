@@ -31,6 +31,8 @@ type Options struct {
 	Dial      func(ctx context.Context, network, address string) (net.Conn, error)
 	// PipelineInterval is the mean time between the starts of two pipelines, whatever their replies take.
 	PipelineInterval time.Duration
+	// ColdPipelineInterval is the same for the additional pipelines on new keys, or 0 if there are none.
+	ColdPipelineInterval time.Duration
 }
 
 // Load is a running load. It is safe for concurrent use.
@@ -41,6 +43,8 @@ type Load struct {
 	// writing has the goroutines that send commands, and subscribing those of the subscribers.
 	writing, subscribing sync.WaitGroup
 	stopSubscribers      context.CancelFunc
+	// coldCounters belongs to sendColdPipelines until that returns.
+	coldCounters []*object
 
 	mutex           sync.Mutex
 	lastTime        time.Duration
@@ -88,6 +92,9 @@ func Start(options Options) (*Load, error) {
 	})
 	if l.ReadRuns.Interval > 0 {
 		l.writing.Go(l.sendReadRuns)
+	}
+	if options.ColdPipelineInterval > 0 {
+		l.writing.Go(l.sendColdPipelines)
 	}
 	return l, nil
 }
@@ -143,7 +150,11 @@ func (l *Load) startFollowUps(a *attempt) {
 	o := a.operation
 	if o.isWrite && a.hasError("UNKNOWN") && !l.isStopped.Load() {
 		for _, accessed := range o.accesses {
-			l.startPipeline(l.drawAddress(), l.buildRead(accessed.object))
+			if accessed.object.isCold {
+				l.startColdReads(accessed.object)
+			} else {
+				l.startPipeline(l.drawAddress(), l.buildRead(accessed.object))
+			}
 			if l.drawPercent(50) {
 				l.startPipeline(l.drawAddress(), l.drawCommand([]*object{accessed.object}))
 			}
@@ -183,7 +194,7 @@ func (l *Load) Stop(areDeadlinesExact bool) (*History, error) {
 	for _, target := range l.listAllObjects() {
 		reads = append(reads, l.buildRead(target))
 	}
-	for _, o := range reads {
+	for _, o := range append(reads, l.buildColdReads()...) {
 		l.writing.Go(func() { l.sendOperations(l.drawAddress(), o) })
 	}
 	l.writing.Wait()

@@ -26,6 +26,10 @@ type Mix struct {
 	HotTagCount                 int
 	MaxPipelineLength           int
 	ScriptPercent, TokenPercent int
+	// PublishPercent is the share of the writes of counters that publish a message.
+	PublishPercent int
+	// UnlistedKeyPercent is the share of the keys of a new script for which it lists only the slot.
+	UnlistedKeyPercent int
 	// SingleSlotDuration is the start of the load in which only an MGET of counters names several slots.
 	SingleSlotDuration time.Duration
 }
@@ -34,6 +38,7 @@ func drawMix(random *rand.Rand) Mix {
 	mix := Mix{
 		Kinds: []operationKind{kindSingleObject}, HotTagCount: drawElement(random, 4, tagCount), MaxPipelineLength: drawElement(random, 8, 16, 48),
 		ScriptPercent: drawElement(random, 0, 25, 70), TokenPercent: drawElement(random, 10, 50), SingleSlotDuration: drawElement(random, 0, 0, 10*time.Second),
+		PublishPercent: 40,
 	}
 	for kind := range operationKindCount {
 		mix.Kinds = append(mix.Kinds, slices.Repeat([]operationKind{kind}, drawElement(random, 0, 1, 1, 1, 6))...)

@@ -31,6 +31,8 @@ type object struct {
 	read       request
 	// increment is the difference between the replies of consecutive versions.
 	increment int
+	// isCold means that only one pipeline and its follow-ups access the object.
+	isCold bool
 }
 
 func (o *object) String() string {

@@ -49,3 +49,14 @@ func TestServiceResumesAfterPausesAndSlowProcessors(t *testing.T) {
 		knownissue.ExpectIntermittentFailure(t, func() error { return history.CheckService(r.serviceStart, r.load.GetTime()) })
 	})
 }
+
+func TestServiceResumesAfterPausesWithADistantSite(t *testing.T) {
+	const seedOffset = 55 // Seed 56 has long pipelines on four hot slots, and round trips of over 300 ms.
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		r := startMixedRun(t, seed+seedOffset, drawTimeoutPlan)
+		history, err := r.recordHistory()
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, history.CheckOrder(mixedload.OrderRules{HasUnknownOrder: true}))
+		knownissue.ExpectIntermittentFailure(t, func() error { return history.CheckService(r.serviceStart, r.load.GetTime()) })
+	})
+}

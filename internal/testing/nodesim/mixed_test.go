@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/testing/mixedload"
+	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -34,6 +35,11 @@ const (
 	// faultPartitionPause pauses one node at every site, which usually stops one partition.
 	faultPartitionPause
 	mixedFaultKindCount
+	// Only drawTimeoutPlan draws the following kinds.
+	// faultMajorityPause is faultPartitionPause, except at the plan's DistantSite.
+	faultMajorityPause
+	// faultOutboundDelay delays what one node sends to other sites.
+	faultOutboundDelay
 )
 
 // mixedPlan is what a seed draws before its run.
@@ -49,6 +55,12 @@ type mixedPlan struct {
 	AddsNodes       bool
 	// FaultKinds is a subset, so that each kind is frequent in some runs and absent from others.
 	FaultKinds []faultKind
+	// ExtraRoundTrip is added to the round trips between DistantSite and the others.
+	DistantSite    int
+	ExtraRoundTrip time.Duration
+	// HasTimeoutRounds makes each round of faults last 1.2 to 2 s. The recovery then ends near the deadlines of the commands that it delays.
+	HasTimeoutRounds     bool
+	ColdPipelineInterval time.Duration
 }
 
 func drawMixedPlan(random *rand.Rand) mixedPlan {
@@ -73,6 +85,20 @@ func drawMixedPlan(random *rand.Rand) mixedPlan {
 	return plan
 }
 
+// drawTimeoutPlan has a distant site, cold keys, and outages after which many attempts start just before their deadlines.
+func drawTimeoutPlan(random *rand.Rand) mixedPlan {
+	plan := drawMixedPlan(random)
+	plan.SiteCount, plan.DelayDivisor, plan.PartitionCounts, plan.AddsNodes = 3, 8, nil, false
+	plan.DistantSite, plan.ExtraRoundTrip = random.IntN(plan.SiteCount), time.Duration(2+random.IntN(2))*100*time.Millisecond
+	plan.Scheme = []string{plan.Scheme, "leaderless", "fixed-quorum"}[random.IntN(3)] // Under early votes, no offset precedes the deadline.
+	plan.HasTimeoutRounds, plan.ColdPipelineInterval = true, 5*time.Millisecond
+	plan.FaultKinds = []faultKind{faultPartitionPause}
+	if random.IntN(3) == 0 {
+		plan.FaultKinds = append(plan.FaultKinds, faultMajorityPause, faultOutboundDelay)
+	}
+	return plan
+}
+
 func (p mixedPlan) hasRightClocks() bool { return !slices.Contains(p.FaultKinds, faultClockSkew) }
 
 // mixedRun is one seed of TestMixedLoadUnderRandomFaults.
@@ -89,7 +115,11 @@ type mixedRun struct {
 
 func TestMixedLoadUnderRandomFaults(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		r := startMixedRun(t, seed, drawMixedPlan)
+		drawPlan := drawMixedPlan
+		if seed%4 == 0 {
+			drawPlan = drawTimeoutPlan
+		}
+		r := startMixedRun(t, seed, drawPlan)
 		history, err := r.recordHistory()
 		for _, check := range []struct {
 			name string
@@ -121,9 +151,12 @@ func startMixedRun(t *testing.T, seed uint64, drawPlan func(*rand.Rand) mixedPla
 	r.plan = drawPlan(r.random)
 	t.Logf("plan: %+v", r.plan)
 	sites := keepFirstSites(newBookingLoad(t, time.Minute), r.plan.SiteCount)
-	for _, roundTrips := range sites.Topology.RoundTrips {
+	for site, roundTrips := range sites.Topology.RoundTrips {
 		for index := range roundTrips {
 			roundTrips[index] /= time.Duration(r.plan.DelayDivisor)
+			if (site == r.plan.DistantSite) != (index == r.plan.DistantSite) {
+				roundTrips[index] += r.plan.ExtraRoundTrip
+			}
 		}
 	}
 	r.procedure = procedure{newCluster(Scenario{
@@ -133,7 +166,7 @@ func startMixedRun(t *testing.T, seed uint64, drawPlan func(*rand.Rand) mixedPla
 	t.Cleanup(r.killAll)
 	testutil.RequireNoError(t, r.bootstrapCluster(t.Context()))
 	time.Sleep(settlingDuration)
-	options := mixedload.Options{Seed: seed, Dial: r.clients.DialContext, PipelineInterval: mixedPipelineInterval}
+	options := mixedload.Options{Seed: seed, Dial: r.clients.DialContext, PipelineInterval: mixedPipelineInterval, ColdPipelineInterval: r.plan.ColdPipelineInterval}
 	for _, m := range r.ListMachines() {
 		options.Addresses = append(options.Addresses, m.ClientAddress)
 	}
@@ -182,7 +215,11 @@ func (r *mixedRun) runFaultsAndResizes() error {
 		return err
 	})
 	for len(r.plan.FaultKinds) > 0 && time.Now().Before(faultEnd) {
-		r.runFaultRound(min(time.Duration(r.random.Int64N(int64(maxMixedRoundDuration))), time.Until(faultEnd)))
+		duration := time.Duration(r.random.Int64N(int64(maxMixedRoundDuration)))
+		if r.plan.HasTimeoutRounds {
+			duration = 1200*time.Millisecond + duration/5
+		}
+		r.runFaultRound(min(duration, time.Until(faultEnd)))
 	}
 	time.Sleep(time.Until(faultEnd))
 	r.logger.Warn("simulator: the faults have ended")
@@ -198,10 +235,11 @@ func (r *mixedRun) runFaultRound(duration time.Duration) {
 	var faultEnders []func()
 	for _, site := range r.random.Perm(r.plan.SiteCount)[:1+r.random.IntN(r.plan.SiteCount/2)] {
 		kind := r.plan.FaultKinds[r.random.IntN(len(r.plan.FaultKinds))]
-		if kind == faultPartitionPause && len(faultEnders) > 0 {
+		affectsMajority := kind == faultPartitionPause || kind == faultMajorityPause
+		if affectsMajority && len(faultEnders) > 0 {
 			continue
 		}
-		if faultEnders = append(faultEnders, r.injectMixedFault(kind, site)); kind == faultPartitionPause {
+		if faultEnders = append(faultEnders, r.injectMixedFault(kind, site)); affectsMajority {
 			break
 		}
 	}
@@ -228,11 +266,20 @@ func (r *mixedRun) injectMixedFault(kind faultKind, site int) (endFault func()) 
 		r.markStalled(m)
 		m.SetExecutionCost(time.Duration(1+r.random.IntN(10)) * time.Millisecond)
 		return func() { m.SetExecutionCost(executionCost) }
-	case faultPartitionPause:
+	case faultOutboundDelay:
+		delay := time.Duration(r.random.Float64() * r.random.Float64() * float64(maxMixedRoundDuration))
+		r.addOutboundDelay(m, site, delay)
+		return func() {
+			r.addOutboundDelay(m, site, -delay)
+			time.Sleep(delay) // Later segments wait for those in flight.
+		}
+	case faultPartitionPause, faultMajorityPause:
 		setPaused := func(isPaused bool) {
-			for _, machines := range r.Sites {
-				r.markStalled(machines[nodeIndex])
-				machines[nodeIndex].SetPaused(isPaused)
+			for index, machines := range r.Sites {
+				if kind == faultPartitionPause || index != r.plan.DistantSite {
+					r.markStalled(machines[nodeIndex])
+					machines[nodeIndex].SetPaused(isPaused)
+				}
 			}
 		}
 		setPaused(true)
@@ -242,6 +289,15 @@ func (r *mixedRun) injectMixedFault(kind faultKind, site int) (endFault func()) 
 			r.markStalled(r.Sites[site]...)
 		}
 		return injectFault(r.Cluster, r.random, kind, site)
+	}
+}
+
+func (r *mixedRun) addOutboundDelay(sender *Machine, senderSite int, delay time.Duration) {
+	sender.logAction("add to the delay of the outbound links", "delay", delay)
+	for _, receiver := range r.ListMachines() {
+		if !slices.Contains(r.Sites[senderSite], receiver) {
+			r.network.ChangeCondition(sender.address, receiver.address, func(link *simnet.Condition) { link.Delay += delay })
+		}
 	}
 }
 
