@@ -32,10 +32,10 @@ func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	c.advanceFlow(r.flow)
 }
 
-// isDelayedByPartner reports whether r may have waited for a partner that was slow to offer, as after a failover with a backlog (rule X1).
-// If r is then too late to start, it gets ReplyOverloaded, since no partition has lacked a majority.
+// isDelayedByPartner reports whether r may have waited for a partner that was slow to offer, as after a failover with a backlog (rule X1),
+// or that returned requests as overloaded. If r is then too late to start, it gets ReplyOverloaded, since no partition has lacked a majority.
 func (c *core) isDelayedByPartner(r *request) bool {
-	return r.flow.partnerDelayEnd != 0 && r.submitTime < r.flow.partnerDelayEnd && c.isServedAtOwnSite(r)
+	return r.flow.partnerDelayEnd != 0 && r.submitTime < r.flow.partnerDelayEnd && c.isServedAtOwnSite(r) || r.transaction.followsOverload()
 }
 
 // isServedAtOwnSite reports whether this site serves the partition of r, and each participant if r is a piece.
@@ -64,6 +64,11 @@ func (c *core) unblockStaleReads(f *flow) {
 }
 
 func (r *request) followsOverload() bool { return r.submitTime < r.flow.overloadEnd }
+
+// followsOverload reports whether any piece of t does, since all pieces wait for each one's flow. t may be nil.
+func (t *transaction) followsOverload() bool {
+	return t != nil && slices.ContainsFunc(t.pieces, func(r *request) bool { return r != nil && r.followsOverload() })
+}
 
 func (r *request) wasReturned() bool { return r.refusalData != "" }
 

@@ -22,6 +22,8 @@ type cartsAndWrites struct {
 	sharesConnection bool
 	// injectFault runs after a fifth of the pairs.
 	injectFault func()
+	// keepsMajority fails the test if a cart gets NOQUORUM.
+	keepsMajority bool
 }
 
 // checkWritesBesideCarts sends load to the node of partition 0 at site 0, and returns an error unless each SET has one of codes.
@@ -65,6 +67,9 @@ func (p procedure) checkWritesBesideCarts(load cartsAndWrites, codes ...string) 
 	if cartCounts["OK"] < pairCount/10 {
 		p.t.Fatalf("%d carts got OK, expected at least %d", cartCounts["OK"], pairCount/10)
 	}
+	if load.keepsMajority && cartCounts["NOQUORUM"] > 0 {
+		p.t.Errorf("%d carts got NOQUORUM, expected none", cartCounts["NOQUORUM"])
+	}
 	return replies.checkCodes(pairCount, codes...)
 }
 
@@ -92,7 +97,7 @@ func TestPartnerOutageRefusesNoOtherKeyOnAnotherConnection(t *testing.T) {
 
 func (p procedure) checkWritesDuringHungSync(formatKey func(string) string) error {
 	const hangDuration = 4 * time.Second
-	return p.checkWritesBesideCarts(cartsAndWrites{formatKey: formatKey, sharesConnection: true, injectFault: func() {
+	return p.checkWritesBesideCarts(cartsAndWrites{formatKey: formatKey, sharesConnection: true, keepsMajority: true, injectFault: func() {
 		p.Sites[0][0].SetSyncDuration(hangDuration)
 		time.AfterFunc(hangDuration, func() { p.Sites[0][0].SetSyncDuration(0) })
 	}}, "OK", "OVERLOADED", "NOQUORUM")
