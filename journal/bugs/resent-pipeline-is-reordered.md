@@ -97,9 +97,44 @@ Every write was an `ONCE ... INCR` of one key. Each case ran twice.
 
 The first rule stops the delayed W2, but a healthy cluster then refuses a pool whose callers give up or retry elsewhere, without end. The second leaves the delayed W2 of the script and the test,
 and turns a slight overload of a hot key into an outage for ioredis and node-redis. Limited to go-redis and redis-py by their names it would cost little, but still miss every W2 that is delayed.
-Neither stops a W2 in flight. Both were dropped.
+Neither stops a W2 in flight. Both were dropped, and a form of the second was [built later](#refusing-the-rest-of-the-pipeline).
 
 **What any fix costs, also with distinct tokens.** Let a connection carry a refused W1, and then writes of that key with new tokens, each after the last reply. That is both one delayed pipeline and a pool whose callers do not retry.
 For the pool, some W2 must commit. Let the connection and its node then fail. The resent W1 can arrive alone at another node, which must run a write that is new. So it must know of W1 from the surviving nodes.
 Hence each refused token has to be replicated before the next write of that key on its connection commits. That is the last design of the table above: under overload a refusal then costs about as much as the write that it sheds.
-It remains the only design for one resend, and has not been built.
+It is the only design for one resend, and [failed as a prototype](#replicated-marks).
+
+## Replicated marks
+
+That design was then built, for connections that name go-redis or redis-py, under cluster version 2. W2's payload listed the tokens of its connection's earlier writes that share a key with it, and declared them as keys.
+Its execution stored a mark, in the row format of a partial abort, for each token without a record. A mark refused its token once, and that refusal was not marked again, since a hot key would otherwise refuse a retry without end.
+A retry at the node that had refused it ignored the mark while the first connection was open. Shed writes had to be compiled, to find their tokens. Carts were left out. With marks for refused writes, `TestPipelineResentAtAnotherNodeKeepsOrderAfterPartialRefusal` passed.
+
+The measurements had three sites 60 ms apart on two cores of a shared machine, and one run each. The load was 300 go-redis callers with pipelines of 100 `ONCE ... INCR` on one key, who retried refusals after 100 ms.
+Beside it, 200 pipelines of 100 writes lost all their replies, and were resent at another site once the load had ended.
+
+| W2 marks | Idle cluster: 1,000 pipelined writes of one key | Writes a second, retries at the same site (two phases) | Retries at the next site | Resent pipelines with a success behind a refusal | Of those, reordered |
+| --- | --- | --- | --- | --- | --- |
+| Nothing | 86 to 135 ms | 58,000 and 39,000 | 32,000 | 9 | 9 |
+| Refused writes | 81 to 95 ms | 47,000 and 25,000 | 13,000 | 6 | 2 |
+| Those, and writes in flight | 885 to 1,121 ms | 1,400 and 1,300 | 1,200 | 12 | 0 |
+
+So the bug needs no delayed packet: overload and one lost connection suffice. Only the last variant kept the order. A write then names every earlier one in flight, which is quadratic in a pipeline without any refusal.
+The other variant misses a refusal that comes after W2 was submitted, and cost a third to 60% of an overloaded key's writes. Both were dropped.
+
+Not built: W2 names only its predecessor in flight, and is refused if that has no record. That is linear. But a predecessor also lacks a record after some errors, and while it is proposed again for undeclared keys,
+so a healthy cluster would refuse writes. The token of a cart may be in another partition.
+
+## Refusing the rest of the pipeline
+
+**A second partial fix.** Most refusals under overload are known before the node reads W2. From go-redis and redis-py, a write with a token now gets the refusal of an earlier such write of its pipeline that shares a slot.
+Both libraries read all replies before they send again. So input that starts a request after all replies begins a new pipeline, and a pool's next caller is not refused. No message or row changes.
+
+With 600 callers and pipelines of 200, in eight phases of 10 or 12 s each, 17 to 44 pipelines a phase had a success behind a refusal. Without the rule, 178 to 256 had.
+
+**Cost.** One refusal takes the rest of its pipeline's writes with a token in those slots. Successful writes averaged 22,000 a second with the rule and 23,000 without, and single phases ranged from 8,000 to 51,000.
+A refused write has its slots listed, and its connection keeps up to 2 KiB until its next pipeline. Other writes with a token pay one comparison of the library's name.
+
+**What remains.** W2 still runs if it was submitted before W1's refusal reached the connection, or arrives after all earlier replies, as in the expected failure.
+
+**Tests.** `server.TestRefusedWriteStopsLaterWritesOfAResendablePipeline`, `TestRefusedCartStopsLaterWritesOfEachOfItsSlots` and `TestRefusalStopsWriteWhoseRequestIsIncomplete`.

@@ -127,7 +127,7 @@ func (c *connection) runAttempt(spec *registry.Spec, arguments [][]byte) (isEmpt
 
 // runOperation returns the reply to operation if that is no error and satisfies isWithheld. The client gets any other.
 func (c *connection) runOperation(operation command.Operation, isWithheld func(reply []byte) bool) (withheld []byte) {
-	if c.refuseIfOverloaded(operation.Slot) {
+	if c.refuseIfOverloaded(&operation) {
 		return nil
 	}
 	results := c.submitFanOut([]command.Operation{operation}, func(replies [][]byte) []byte {

@@ -72,6 +72,8 @@ type connection struct {
 	writes          *writeHistory
 	// writeDigest is that of the current command, until it has a request.
 	writeDigest writeDigest
+	// hasFilledBuffer is set if the latest read of the socket may have left input there.
+	hasFilledBuffer bool
 	// waitBytes is the memory of the blocking command that waits.
 	waitBytes int
 	// loginDeadline is zero after the login.

@@ -68,12 +68,14 @@ func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, er
 	} else if !deadline.IsZero() {
 		size, err = c.socket.Read(c.pipeline.reader, buffer, deadline)
 	} else if size, err = c.socket.TryRead(c.pipeline.reader, buffer); size == 0 {
-		if errors.Is(err, fiber.ErrNoInput) && fiber.HasPartialRecord(c.socket) {
+		if c.hasFilledBuffer = false; errors.Is(err, fiber.ErrNoInput) && fiber.HasPartialRecord(c.socket) {
 			return c.readSocket(buffer, c.beginInputWait())
 		}
 		return 0, err
 	}
 	c.receivedBytes += uint64(size)
+	c.releaseRefusedSlots()
+	c.hasFilledBuffer = size == len(buffer)
 	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-router.MinExecutionTime, time.Now)
 	c.pipeline.reader.SetBacklogged(size == len(buffer) && time.Since(c.arrivals.arrivalTime) > progressAllowance)
 	return size, err

@@ -36,5 +36,11 @@ func findRefusalCode(reply []byte) int {
 	return slices.Index(RefusalCodes[:], string(code))
 }
 
+// isDefiniteRefusal reports whether reply has the code of an attempt that never takes effect.
+func isDefiniteRefusal(reply []byte) bool {
+	index := findRefusalCode(reply)
+	return index >= 0 && RefusalCodes[index] != "UNKNOWN"
+}
+
 // GetConnectionLimit returns the number of client connections from which further ones are refused.
 func (s *Server) GetConnectionLimit() int { return s.options.MaxConnectionCount }

@@ -63,7 +63,7 @@ func (w trackedWrite) recordReply(reply []byte) {
 	if w.history == nil {
 		return
 	}
-	if code := findRefusalCode(reply); code >= 0 && RefusalCodes[code] != "UNKNOWN" {
+	if isDefiniteRefusal(reply) {
 		w.history.table.addRefusal(w)
 	} else {
 		w.history.latestRunIndex.Store(max(w.history.latestRunIndex.Load(), w.index))

@@ -28,21 +28,24 @@ func (s *testServer) closeClient(client *testClient) {
 	waitUntil(s.t, "the connection has ended", func() bool { return s.GetConnectionCount() == 0 })
 }
 
+// tokenWriteFormats return the lines of runScript that set the key seat to value, which is also the token.
+var tokenWriteFormats = map[string]func(value, expected string) []string{
+	"ONCE": func(value, expected string) []string {
+		return []string{"ONCE " + value + " SET seat " + value + " => " + expected}
+	},
+	"FCALL": func(value, expected string) []string {
+		return []string{formatExecCall("TOKEN seat "+value, "SET seat "+value) + " => " + expected}
+	},
+	"EVAL": func(value, expected string) []string {
+		return []string{"EVAL redis.call('TOKEN',KEYS[1],ARGV[1]);return(redis.call('SET',KEYS[1],ARGV[1])) 1 seat " + value + " => " + expected}
+	},
+	"MULTI": func(value, expected string) []string {
+		return []string{"MULTI => OK", "TOKEN seat " + value + " => QUEUED", "SET seat " + value + " => QUEUED", "EXEC => " + expected}
+	},
+}
+
 func TestResentWriteThatWasOvertakenIsRefused(t *testing.T) {
-	for name, formatWrite := range map[string]func(value, expected string) []string{
-		"ONCE": func(value, expected string) []string {
-			return []string{"ONCE " + value + " SET seat " + value + " => " + expected}
-		},
-		"FCALL": func(value, expected string) []string {
-			return []string{formatExecCall("TOKEN seat "+value, "SET seat "+value) + " => " + expected}
-		},
-		"EVAL": func(value, expected string) []string {
-			return []string{"EVAL redis.call('TOKEN',KEYS[1],ARGV[1]);return(redis.call('SET',KEYS[1],ARGV[1])) 1 seat " + value + " => " + expected}
-		},
-		"MULTI": func(value, expected string) []string {
-			return []string{"MULTI => OK", "TOKEN seat " + value + " => QUEUED", "SET seat " + value + " => QUEUED", "EXEC => " + expected}
-		},
-	} {
+	for name, formatWrite := range tokenWriteFormats {
 		t.Run(name, func(t *testing.T) {
 			server := startRefusingServer(t, 1)
 			first := server.connectClient()

@@ -28,6 +28,7 @@ type pipeline struct {
 	writeCost           int // of the writes in flight
 	listings            listingTable
 	publications        publicationWindow
+	refusedSlots        refusedSlots
 	inFlightBytes       int
 	routedBytes         int // the router.GetOperationBytes of the requests from firstIncomplete on
 	chargedKeys         command.ChargedKeys
@@ -210,6 +211,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	if r.isComplete {
 		r.finishCall(reply)
 		r.write.recordReply(reply)
+		p.refusedSlots.recordReply(r, reply)
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		if p.writeCost -= r.writeCost; r.isListing {

@@ -39,6 +39,7 @@ type request struct {
 	isPush           bool          // reply has the pushes of a subscriber
 	receiverCounts   receiverCounts
 	write            trackedWrite
+	mayBeResent      bool // see mayResendWrite
 
 	// Guarded by pipeline.mutex.
 	next          *request

@@ -24,7 +24,8 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 		c.writeDigest = computeWriteDigest(arguments...) // Only the compilation finds a token.
 	}
 	isReplicated := spec.Class == registry.ClassRead || spec.Class == registry.ClassWrite
-	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.refuseIfOverloaded(slotmap.GetSlot(arguments[spec.FirstKey])) {
+	if isReplicated && spec.FirstKey > 0 && spec.FirstKey < len(arguments) && c.shouldShed(slotmap.GetSlot(arguments[spec.FirstKey])) {
+		c.shedCommand(arguments)
 		return nil
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.getCompileOptions())
@@ -44,7 +45,8 @@ func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) erro
 // submitCall is submitCommand for FCALL and FCALL_RO.
 func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
 	c.writeDigest = computeWriteDigest(arguments...) // Only the compilation finds a token.
-	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.refuseIfOverloaded(slot) {
+	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.shouldShed(slot) {
+		c.shedCommand(arguments)
 		return nil
 	}
 	call, err := command.CompileCall(spec, arguments, c.getCompileOptions(), func(specs []*registry.Spec) error {
@@ -59,11 +61,16 @@ func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
 	return err
 }
 
-// refuseIfOverloaded queues the reply to a command on slot that the backend sheds, and reports whether it did.
-func (c *connection) refuseIfOverloaded(slot uint16) bool {
-	isRefused := c.arrivals.isExpired || c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
+// shouldShed reports whether the current command, which is on slot, must get router.ReplyOverloaded.
+func (c *connection) shouldShed(slot uint16) bool {
+	return c.arrivals.isExpired || c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
+}
+
+// refuseIfOverloaded queues the reply to operation if the backend sheds it, and reports whether it did.
+func (c *connection) refuseIfOverloaded(operation *command.Operation) bool {
+	isRefused := c.shouldShed(operation.Slot)
 	if isRefused {
-		c.queueReply(router.ReplyOverloaded.Data)
+		c.refuseOperation(operation, router.ReplyOverloaded.Data)
 	}
 	return isRefused
 }
@@ -87,7 +94,11 @@ func (c *connection) submitOperation(operation command.Operation, needsArrayHead
 		return
 	}
 	if !c.waitForCapacity(&operation) {
-		c.queueReply(router.ReplyOverloaded.Data)
+		c.refuseOperation(&operation, router.ReplyOverloaded.Data)
+		return
+	}
+	if refusal := c.findEarlierRefusal(&operation); refusal != nil {
+		c.refuseOperation(&operation, refusal)
 		return
 	}
 	var sampleStart time.Time
@@ -126,8 +137,9 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 
 // queueOperations appends the request for operations to the pipeline.
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
+	mayBeResent := c.mayResendWrite() // startRequest clears writeDigest.
 	r := c.startRequest()
-	r.call = c.call.cloneRecord()
+	r.call, r.mayBeResent = c.call.cloneRecord(), mayBeResent
 	r.arrivalTime, r.receiverCounts = c.arrivals.arrivalTime, c.transaction.receiverCounts
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.isListing, r.hasScript = operations[0].Kind == command.KindPartitionRead, operations[0].HasScript

@@ -305,7 +305,7 @@ func (c *connection) submitTransaction() error {
 	if err == nil && c.transaction.hasFailedWatch() && !c.hasLibraryName("redis-py") {
 		return errEarlierWatch
 	}
-	if err == nil && !c.refuseIfOverloaded(operation.Slot) {
+	if err == nil && !c.refuseIfOverloaded(&operation) {
 		c.submitOperation(operation, false)
 	}
 	return err
