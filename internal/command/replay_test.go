@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -78,15 +79,53 @@ func generateLog(t *testing.T) (log []loggedProposal) {
 			database.sweepExpired()
 			database.sweepPages()
 			database.watchKey([]byte(random.pickKey()))
-			for _, p := range database.history[len(log):] {
-				log = append(log, loggedProposal{Position: p.position, Keys: p.keys, Payload: p.payload, Reply: p.reply})
-			}
 		}
 		if step%250 == 249 {
-			log[len(log)-1].Rows, log[len(log)-1].KeyCount = database.state.Clone().Rows, database.state.KeyCount
+			log = database.extendLog(log)
 		}
 	}
+	database.runVersion2Proposals()
+	return database.extendLog(log)
+}
+
+// extendLog appends the proposals that log lacks, the last with the current rows.
+func (d *database) extendLog(log []loggedProposal) []loggedProposal {
+	for _, p := range d.history[len(log):] {
+		log = append(log, loggedProposal{Position: p.position, Keys: p.keys, Payload: p.payload, Reply: p.reply})
+	}
+	log[len(log)-1].Rows, log[len(log)-1].KeyCount = d.state.Clone().Rows, d.state.KeyCount
 	return log
+}
+
+// runVersion2Proposals uses each payload and row format that cluster version 2 has added.
+func (d *database) runVersion2Proposals() {
+	d.runScript(`above 0s
+		below 0s
+		SET {v}string a EXAT 7000000000 => +OK
+		HSET {v}hash a 1 => :1
+		EXPIREAT {v}hash 7000000000 => :1
+		EVAL return(#redis.call('SET',KEYS[1],redis.call('TIME')[2])) 1 {v}time => :0
+		ONCE limit SETRANGE {v}string 1048575 a => :1048576
+		ONCE beyond APPEND {v}string a => ` + d.runLine("SETRANGE {v}absent 1048576 a") + `
+		SET {v}string b KEEPTTL => +OK`)
+	d.options.Permissions = command.NewKeyPermissions("carts", []string{"cart:*"})
+	d.runScript("MULTI TOKEN cart:{v}scope shared; INCR cart:{v} => *2 +OK :1")
+	d.options.Permissions = nil
+	d.runScript("ONCE shared INCR seat:{v} => :1")
+
+	source, text := newDatabase(d.t), strings.Repeat("0123456789", 20)
+	step := command.SlotMigrationStep{Attempt: 1}
+	var previous []byte
+	for _, line := range []string{"SET {moved}string " + text, "SETRANGE {moved}string 100 changed"} {
+		source.runLine(line)
+		row, batch := source.listRows()[0], command.StepBatch{}
+		batch.AddRow(row, previous)
+		step.Slots = slotmap.Table{{First: row.GetSlot(), Last: row.GetSlot(), Version: 2}}
+		if reply := d.proposeOperation(batch.CompileStep(step, true)); reply[0] == '-' || previous != nil && batch.GetSentBytes() >= len(text) {
+			d.t.Fatalf("the step after %q has the reply %q and %d bytes; expected success, and a delta in the second", line, reply, batch.GetSentBytes())
+		}
+		previous, step.Sequence = row.Value, step.Sequence+1
+	}
 }
 
 func TestWriteLog(t *testing.T) {

@@ -46,6 +46,16 @@ var typedImageScript = []imageRow{
 	{"MSET %s:first 1 %s:second 2", "MGET %s:first %s:second", "[1 2]"},
 }
 
+// version2ImageScript extends those from the fifth release on: a collection with an absolute deadline, and a change that
+// keeps the tail of a long value.
+var version2ImageScript = []imageRow{
+	{"HSET {%s}dated a 1; EXPIREAT {%s}dated 7000000000", "MULTI; HGET {%s}dated a; EXPIRETIME {%s}dated; EXEC", "[1 7000000000]"},
+	{
+		"SET {%s}patched " + strings.Repeat("0123456789", 1000) + "; SETRANGE {%s}patched 5000 seat",
+		"MULTI; GETRANGE {%s}patched 4998 5005; GETRANGE {%s}patched 9997 -1; EXEC", "[89seat45 789]",
+	},
+}
+
 func formatMembers(format string) string {
 	var words []string
 	for index := range 2000 {
@@ -64,7 +74,10 @@ func (d *deployment) listImageRows() []imageRow {
 	if d.isFromFirstThreeReleases() {
 		return imageScript
 	}
-	return slices.Concat(imageScript, typedImageScript)
+	if filepath.Base(d.t.Name()) == "release-4.zip" {
+		return slices.Concat(imageScript, typedImageScript)
+	}
+	return slices.Concat(imageScript, typedImageScript, version2ImageScript)
 }
 
 // runCommands sends commands that are separated by semicolons, and returns the last reply.

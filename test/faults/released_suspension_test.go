@@ -72,9 +72,15 @@ func TestWriteSuspendedImage(t *testing.T) {
 }
 
 func TestSuspendedTransactionsOfReleaseFinishWhole(t *testing.T) {
+	for _, name := range []string{"suspended-release-4.zip", "suspended-release-5.zip"} {
+		t.Run(name, func(t *testing.T) { checkSuspendedImage(t, filepath.Join("testdata", name)) })
+	}
+}
+
+func checkSuspendedImage(t *testing.T, path string) {
 	acquireClusterSlot(t)
 	directory := t.TempDir()
-	testutil.ExtractArchive(t, "testdata/suspended-release-4.zip", directory)
+	testutil.ExtractArchive(t, path, directory)
 	var acknowledgedCounts []int64
 	content, err := os.ReadFile(filepath.Join(directory, acknowledgedCountsFile))
 	testutil.RequireNoError(t, errors.Join(err, json.Unmarshal(content, &acknowledgedCounts)))

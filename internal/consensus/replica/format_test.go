@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,11 +15,11 @@ import (
 )
 
 // goldenVersions are the record format versions of the releases.
-var goldenVersions = []int{2, 3, recordFormatVersion}
+var goldenVersions = []int{2, 3, 5, recordFormatVersion}
 
 const oldestRecordFormatVersion = 2
 
-var recordFormatVersion = int(formats.LogRecord.SelectVersion(formats.MinCluster))
+var recordFormatVersion = int(formats.LogRecord.SelectVersion(formats.MaxCluster))
 
 func getGoldenPath(version int) string { return fmt.Sprintf("testdata/disk-version-%d.json", version) }
 
@@ -74,6 +75,22 @@ func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 	return b, image
 }
 
+// goldenInput is that of the partner in the last record of an image, from inputRecordVersion on.
+const goldenInput = "partner input"
+
+// buildGoldenImage continues runRecordedHistory by a finalization, and a record with metadata and a piece's inputs.
+func buildGoldenImage(t *testing.T) diskImage {
+	n, image := runRecordedHistory(t)
+	n.format.readClusterVersion = func() formats.Cluster { return formats.MaxCluster }
+	n.retainPartnerInputs(&piece{envelope: envelope{attempt: 1, participants: []participant{{0, 1}, {1, 1}}}, inputs: [][]byte{nil, []byte(goldenInput)}})
+	n.markMetadataChanged()
+	n.sendTo()
+	for _, written := range n.records[len(image.Records):] {
+		image.Records = append(image.Records, written.Data)
+	}
+	return image
+}
+
 func loadGoldenImage(t testing.TB, version int) (image diskImage) {
 	t.Helper()
 	encoded, err := os.ReadFile(getGoldenPath(version))
@@ -94,8 +111,7 @@ func openImage(checkpoint Checkpoint, records []Record) (*Replica, *logMachine, 
 
 func TestDiskOfEveryVersionOpensWhole(t *testing.T) {
 	if _, err := os.Stat(goldenPath); *shouldWriteGolden && os.IsNotExist(err) {
-		_, image := runRecordedHistory(t)
-		encoded, _ := json.MarshalIndent(image, "", "\t")
+		encoded, _ := json.MarshalIndent(buildGoldenImage(t), "", "\t")
 		if err := os.WriteFile(goldenPath, append(encoded, '\n'), 0o644); err != nil {
 			t.Fatal(err)
 		}
@@ -104,6 +120,10 @@ func TestDiskOfEveryVersionOpensWhole(t *testing.T) {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
 			checkImageContent(t, loadGoldenImage(t, version))
 			checkImageEncoding(t, loadGoldenImage(t, version))
+			if image := loadGoldenImage(t, version); version >= inputRecordVersion {
+				n := &testNode{Replica: &Replica{format: format{siteCount: testSiteCount}}, records: image.getRecords()}
+				requireCondition(t, slices.Equal(n.listLoggedInputs(t, 1), []string{goldenInput}), "the log has the partner's input")
+			}
 		})
 	}
 }
