@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
@@ -21,6 +23,8 @@ const (
 	burstConnectionCount = 8
 	burstPipelineDepth   = 256
 	burstInterval        = 200 * time.Millisecond
+	// maxBurstPipelineDepth bounds the doubling of a burst on a machine that serves burstPipelineDepth.
+	maxBurstPipelineDepth = 16 * burstPipelineDepth
 )
 
 // runStarvedOverload overloads starvedSite and otherSites while one node of starvedSite gets little processor time.
@@ -35,16 +39,18 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 	ctx, cancel := context.WithCancel(r.loadContext)
 	defer cancel()
 	var group sync.WaitGroup
+	var firstRefusalDepth atomic.Int64
 	for _, n := range r.getNodes(starvedSite) {
 		for range burstConnectionCount {
 			s := &session{r.workload, r.newClient(n), rand.New(rand.NewPCG(r.random.Uint64(), 0)), nil}
-			group.Go(func() { s.runBurstSession(ctx) })
+			group.Go(func() { s.runBurstSession(ctx, &firstRefusalDepth) })
 		}
 	}
 	r.stallTarget(target, starvationDuration, starvedPauseDuration, starvedRunDuration)
 	cancel()
 	stopOverload()
 	group.Wait()
+	r.logEvent("first refusal before compilation at a pipeline depth of %d", firstRefusalDepth.Load())
 
 	start, learnerCount := r.getTime(), r.countLearners(starved)-previousLearnerCount
 	r.learnerCount += learnerCount
@@ -67,12 +73,14 @@ func (r *run) countLearners(n *node) int {
 
 // runBurstSession pipelines cheap appends, reads and malformed writes on a new list in each generation.
 // Only a node that refuses a command before it compiles it answers a malformed write with -OVERLOADED.
-func (s *session) runBurstSession(ctx context.Context) {
+// The first session to get that reply stores its pipeline depth in firstRefusalDepth. The load that a cluster refuses depends on
+// the machine, so from half of starvationDuration on the depth doubles until then.
+func (s *session) runBurstSession(ctx context.Context, firstRefusalDepth *atomic.Int64) {
 	defer s.closeConnection()
-	id := s.createID()
+	id, start, depth := s.createID(), time.Now(), burstPipelineDepth
 	for ctx.Err() == nil {
 		keys := []string{fmt.Sprintf("{%s:%d}single", id, s.recorder.getTime()/generationPeriod)}
-		batch := make([]*operation, burstPipelineDepth)
+		batch := make([]*operation, depth)
 		for index := range batch {
 			switch choice := s.random.IntN(32); choice {
 			case 0:
@@ -86,6 +94,14 @@ func (s *session) runBurstSession(ctx context.Context) {
 			}
 		}
 		s.sendBatch(batch...)
+		if slices.ContainsFunc(batch, func(o *operation) bool { return o.kind == kindMalformedWrite && o.getErrorCode() == "OVERLOADED" }) {
+			firstRefusalDepth.CompareAndSwap(0, int64(depth))
+		}
+		if firstRefusalDepth.Load() != 0 {
+			depth = burstPipelineDepth
+		} else if time.Since(start) > starvationDuration/2 {
+			depth = min(2*depth, maxBurstPipelineDepth)
+		}
 		time.Sleep(burstInterval)
 	}
 }
