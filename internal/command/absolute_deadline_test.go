@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -59,4 +60,25 @@ func TestFirstClusterVersionMarksNoAbsoluteDeadline(t *testing.T) {
 	d.runScript("SET a 1 EXAT 2000000100")
 	d.unixOffset = -1000 * time.Second
 	d.runScript("EXPIRETIME a => :1999999100")
+}
+
+func TestExpiryBoundsCompareClusterTimesAfterAcceptedStep(t *testing.T) {
+	d := newDatabase(t)
+	d.unixOffset = time.Minute
+	d.runScript("SET a held EXAT 2000000100")
+	bounds := command.FindExpiryBounds(d.state, d.getInterval(), compileLine(t, "GET a").Payload)
+	if expected := int64(2000000040000); int64(bounds.EarliestDeadline) != expected {
+		t.Errorf("EarliestDeadline is %d; expected the cluster time %d", bounds.EarliestDeadline, expected)
+	}
+}
+
+func TestImportAfterAcceptedStepKeepsUnboundRefundThatOutlastsItsCounter(t *testing.T) {
+	const counterDeadline = 2000003601000
+	d := newDatabase(t)
+	d.unixOffset = time.Hour
+	d.importKeys([]rowformat.Key{{Name: []byte("{e}stock"), Value: []byte("10"), DeadlineMilliseconds: counterDeadline}})
+	d.runScript("advance 2s \n sweep")
+	hold := rowformat.Key{Name: []byte("{e}hold"), Value: []byte("held"), DeadlineMilliseconds: counterDeadline + 4000, Refunds: []rowformat.Refund{{Counter: []byte("{e}stock"), Amount: 4}}}
+	d.importKeys([]rowformat.Key{hold}, command.CounterDeadline{Counter: []byte("{e}stock"), DeadlineMilliseconds: counterDeadline})
+	d.runScript("advance 4s \n sweep \n GET {e}stock => 4")
 }

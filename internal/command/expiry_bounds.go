@@ -13,9 +13,9 @@ type ExpiryBounds struct{ LatestTombstone, EarliestDeadline order.Milliseconds }
 // An encoded ExpiryBounds starts with expiryBoundsType, with which no typed reply starts.
 const expiryBoundsType, expiryBoundsBytes = 0, 17
 
-// FindExpiryBounds returns the bounds of the keys of payload.
-func FindExpiryBounds(state State, payload []byte) (bounds ExpiryBounds) {
-	x, err := acquireExecutor(state, order.Interval{}, payload)
+// FindExpiryBounds returns the bounds of the keys of payload, with the deadlines that a Read at now has.
+func FindExpiryBounds(state State, now order.Interval, payload []byte) (bounds ExpiryBounds) {
+	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
 	if x.isReading = true; err == nil {
 		for _, e := range x.fetchProgramEntries() {

@@ -204,9 +204,13 @@ func (x *executor) isDifferingKeyKept(e *entry, row rowformat.Row, conditions *R
 
 // dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.
 func (x *executor) dropVoidRefunds(written *rowformat.Record, conditions *RowConditions) {
+	deadline := written.Deadline
+	if x.GetClusterVersion() >= 2 { // CounterDeadlines has Unix times.
+		deadline = deadline.ShiftBy(x.now.unixOffset)
+	}
 	written.Refunds = slices.DeleteFunc(written.Refunds, func(r rowformat.StoredRefund) bool {
 		index, isListed := conditions.findCounter(r.Counter)
-		if !isListed || !r.IsBound() && (written.Deadline == 0 || written.Deadline > order.Milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds)) {
+		if !isListed || !r.IsBound() && (deadline == 0 || deadline > order.Milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds)) {
 			return false
 		}
 		counter := x.fetchEntry(r.Counter)

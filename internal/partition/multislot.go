@@ -68,7 +68,7 @@ func (p *Partition) checkReadPart(request *replica.Request, watch command.WatchI
 	var observed atomic.Pointer[command.ExpiryBounds]
 	payload, finish := request.Payload, request.Done
 	request.ObserveRows = func() {
-		bounds := p.options.Machine.FindExpiryBounds(payload)
+		bounds := p.options.Machine.FindExpiryBounds(p.overlap.machineInterval, payload)
 		observed.Store(&bounds)
 	}
 	request.Done = func(result replica.Result) {

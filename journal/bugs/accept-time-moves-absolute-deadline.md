@@ -25,3 +25,18 @@ Open, and no fix is possible. Release 05be01f4 stores the same bytes for `SET k 
 
 Taking the later of the two would end neither early, but keeps every earlier hold for the length of a step back. It also needs a new format for each relative deadline of cluster version 2, and the offset at which the old one was set, which is not stored.
 Repeating the `EXPIREAT` after the finalization marks the deadline. `command.TestAcceptedStepKeepsAbsoluteDeadlineOfEarlierRelease` is expected to fail.
+
+## Readers that skipped the conversion
+
+A model that tested the operator's tools found two regressions of this fix at 78ab621e. Reading for the same mistake gave the other two.
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| After an accepted step ahead, 39 of 40 `MGET`s showed half of an expired cart with one `PXAT` | `FindExpiryBounds` had no interval, so it compared a Unix time with tombstones | `command.TestExpiryBoundsCompareClusterTimesAfterAcceptedStep` |
+| An export kept the refund of an ended counter, and the import recreated that counter | The counter's own row was converted, but its lookup for the refund was not | `nodesim.TestExportAfterAcceptedStepOmitsRefundOfEndedCounter` |
+| While most wall clocks were a day ahead, an export omitted a key that the cluster still served | It judged the key's Unix time by a clock that included the pending step | `nodesim.TestExportDuringPendingStepHasKeyWithAbsoluteDeadline` |
+| After an accepted step, an import dropped an unbound refund that outlasts its counter | It compared the hold's cluster time with the counter's Unix time | `command.TestImportAfterAcceptedStepKeepsUnboundRefundThatOutlastsItsCounter` |
+
+Backups, exports and replays now read one converted view of their snapshot, `rowformat.RebaseDeadlines`. The fix of the import changes execution, so it needs cluster version 2.
+
+Cost: if the pending step is right, an export has the keys that only this step ends, with their remaining time in the cluster. No reader can tell the two cases apart before `accept-time`.

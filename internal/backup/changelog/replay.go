@@ -155,7 +155,7 @@ func (r *Replay) ScanRows(slots rowstream.SlotRange, scanSnapshot func(visit fun
 	if state.tokenBound != nil {
 		rows[rowformat.TokenBoundKey] = state.tokenBound
 	}
-	rowformat.ScanRows(command.ApplyTombstones(rows.sortRows(), state.legacyDelay, false), slots.FirstSlot, slots.LastSlot, func(row rowformat.Row) bool {
+	rowformat.ScanRows(command.ApplyTombstones(rowformat.RebaseDeadlines(rows.sortRows(), order.Interval{UnixOffset: state.unixOffset}), state.legacyDelay, false), slots.FirstSlot, slots.LastSlot, func(row rowformat.Row) bool {
 		if err = row.Validate(); err == nil && !row.IsTransient() {
 			err = visit(row.DelayLegacyDeadline(state.legacyDelay.Milliseconds()).ConvertToUnixTime(state.unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
 		}

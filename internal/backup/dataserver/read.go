@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -194,9 +195,10 @@ func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot
 	}
 	writer := rowstream.NewWriter(output, header)
 	pacer := pacing.ScanPacer{Limiter: s.ScanLimiter, Speed: read.Speed, SendKeepAlive: writer.SendKeepAlive}
-	rowformat.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row rowformat.Row) bool {
+	rebased := rowformat.RebaseDeadlines(snapshot, now)
+	rowformat.ScanRows(command.ApplyTombstones(rebased, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row rowformat.Row) bool {
 		if read.IsKeysOnly {
-			row = row.OmitEndedRefunds(snapshot, now.Earliest)
+			row = row.OmitEndedRefunds(rebased, now.Earliest).KeepDeadlineAfter(order.ConvertTimestamp(now.Earliest), order.ConvertDuration(unixOffset))
 		}
 		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
 			if read.IsKeysOnly && row.IsCollection() {

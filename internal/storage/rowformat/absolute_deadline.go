@@ -18,11 +18,43 @@ func (r *Record) RebaseDeadline(unixOffset order.Milliseconds, hasPendingStep bo
 	return true
 }
 
-// rebaseDeadline returns the row after Record.RebaseDeadline. It returns any other row, and a malformed one, unchanged.
-func (r Row) rebaseDeadline(unixOffset order.Milliseconds) Row {
-	var stored Record
+// RebaseDeadlines returns the rows of snapshot with the absolute deadlines that a command at now has.
+func RebaseDeadlines(snapshot RowScanner, now order.Interval) ScanFunc {
+	unixOffset := order.ConvertDuration(now.UnixOffset)
+	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		snapshot.Scan(from, to, func(storageKey, value []byte) bool {
+			return visit(storageKey, Row{StorageKey: storageKey, Value: value}.rebaseDeadline(unixOffset, now.HasPendingStep).Value)
+		})
+	}
+}
+
+// KeepDeadlineAfter returns a row of RebaseDeadlines for an export with unixOffset. If only the pending step in unixOffset puts
+// its absolute deadline before earliest, the result has a relative one. The export would otherwise omit a key that still exists.
+func (r Row) KeepDeadlineAfter(earliest, unixOffset order.Milliseconds) Row {
+	return r.changeAbsoluteRecord(func(stored *Record) bool {
+		rebased := *stored
+		if rebased.RebaseDeadline(unixOffset, false); stored.IsExpired(earliest) || !rebased.IsExpired(earliest) {
+			return false
+		}
+		stored.HasAbsoluteDeadline, stored.UnixOffset = false, 0
+		return true
+	})
+}
+
+// rebaseDeadline returns the row after Record.RebaseDeadline.
+func (r Row) rebaseDeadline(unixOffset order.Milliseconds, hasPendingStep bool) Row {
+	return r.changeAbsoluteRecord(func(stored *Record) bool { return stored.RebaseDeadline(unixOffset, hasPendingStep) })
+}
+
+// changeAbsoluteRecord returns the row after changeRecord, which reports whether it has changed the record.
+// It returns a row without an absolute deadline, and a malformed one, unchanged.
+func (r Row) changeAbsoluteRecord(changeRecord func(*Record) bool) Row {
 	isAbsolute := codec.HasVersion(r.Value, absoluteRecordVersion) || codec.HasVersion(r.Value, absoluteCollectionRecordVersion)
-	if !isAbsolute || !r.hasRecordFlag(recordHasDeadline) || stored.DecodeRecord(r.Value) != nil || !stored.RebaseDeadline(unixOffset, false) {
+	if !isAbsolute || !r.hasRecordFlag(recordHasDeadline) {
+		return r
+	}
+	var stored Record
+	if stored.DecodeRecord(r.Value) != nil || !changeRecord(&stored) {
 		return r
 	}
 	return Row{StorageKey: r.StorageKey, Value: stored.AppendTo(nil)}

@@ -75,7 +75,7 @@ func (r Row) Validate() error {
 // ConvertToUnixTime returns a stored row as a backup has it. unixOffset is that of order.Interval.
 func (r Row) ConvertToUnixTime(unixOffset time.Duration) Row {
 	offset := order.ConvertDuration(unixOffset)
-	return r.rebaseDeadline(offset).ShiftTimes(offset)
+	return r.rebaseDeadline(offset, false).ShiftTimes(offset)
 }
 
 // ShiftTimes returns the row with offset added to each instant. It returns a deletion or a malformed row unchanged.

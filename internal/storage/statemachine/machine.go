@@ -190,8 +190,8 @@ func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok boo
 }
 
 // FindExpiryBounds is command.FindExpiryBounds for everything executed so far.
-func (m *Machine) FindExpiryBounds(payload []byte) command.ExpiryBounds {
-	return command.FindExpiryBounds(m.beginCommand(), payload)
+func (m *Machine) FindExpiryBounds(now order.Interval, payload []byte) command.ExpiryBounds {
+	return command.FindExpiryBounds(m.beginCommand(), now, payload)
 }
 
 // DryRunWrite returns what a proposal of payload would touch, as far as the rows in memory tell.
