@@ -136,6 +136,9 @@ func TestStoresDivideTheCache(t *testing.T) {
 	}
 	opening.Wait()
 	testutil.WaitUntil(t, "the first store has evicted half of its rows", func() bool { return countKnownRows(t, first) < rowCount/2 })
+	writeMutex := &first.(*fileStore).writeMutex // IsResident changes only at the end of the eviction.
+	writeMutex.Lock()
+	defer writeMutex.Unlock()
 	if first.IsResident() {
 		t.Fatal("the store is resident after an eviction")
 	}
