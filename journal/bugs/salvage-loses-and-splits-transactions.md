@@ -53,7 +53,7 @@ A slot-wide or global proposal counts as sharing every key. Execution does not w
 **Cost.** Those replies wait for up to one `status_interval` or batching interval, the sync in flight and one more. While an input is unsynced, each executed proposal costs a map lookup for each key.
 Other replies do not wait. `TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` and `replica.TestRuleX25OnlyProposalsBehindAnUnsyncedPieceRequireItsInput` cover it.
 
-**Limits.** Cluster version 1 has no inputs in its log, so its window stays 8 s; `TestSalvageHasWriteBehindATransactionUnderClusterVersion1` is expected to fail. A transaction of two intact partitions is answered by the first that has synced it; if the other lacks it, the salvage reports a split.
+**Limits.** Cluster version 1 has no inputs in its log, so its window stays 8 s; `TestSalvageHasWriteBehindATransactionUnderClusterVersion1` is expected to fail. If one of two intact partitions lacks a transaction, the salvage reports a split.
 
 If a node's disk hangs, the committed writes that wait for its sync get `-UNKNOWN` at their deadline. With 24 connections that were 2 to 6 writes in each of 7 hangs, and none in 3 hangs before this fix.
 A reply after a timeout would let a salvage lack an acknowledged write again. A peer's sync would suffice, but no message reports the inputs that a peer has synced, and none was added.
@@ -61,13 +61,22 @@ A reply after a timeout would let a salvage lack an acknowledged write again. A 
 
 ## A transaction that the lost partition acknowledged
 
-**Found by** a model that tested the second fix. The router answers a transaction with its first piece's result. If that is the piece of the partition that is then lost, the intact one may not have synced its input.
+**Found by** a model that tested the second fix. The router answered a transaction with its first piece's result. If that is the piece of the partition that is then lost, the intact one may not have synced its input.
 A power loss then drops the whole transaction, although it was acknowledged. The printed time precedes it, and the replies of later writes on its keys did wait.
 
 On real processes, with log writes of 90 ms at the intact partition only, 5 of 7 salvages lacked 8 to 23 transactions. None did with 10 or 40 ms, or with equally slow partitions.
 
-**Open.** By reasoning, answering after the last piece would close it, and the split of two intact partitions too. Each transaction would then wait for its slowest disk, and get `-UNKNOWN` if any of them hangs.
-That was not tried. `TestSalvageHasTransactionThatTheLostPartitionAcknowledged` is expected to fail.
+**Fix.** The router keeps the first result of a write, and sends it once every piece has a reply. The outcome still unblocks the connection's later commands at once.
+If another piece is lost, or reaches its deadline, the client gets that result, and not `-UNKNOWN`. In the simulator, 8 of 8 seeds lacked the transaction before, and none after.
+
+**Cost.** A transaction across partitions waits for its slowest partition at the client's site, instead of its fastest. If that node is paused, the transactions in flight wait until the router gives up its link.
+Each has one more copy of its reply.
+
+**What remains.** If the client's node outlives the intact partition's node at its site, it answers without that piece. The salvage lacks the transaction if all other replicas of that partition crash before their sync too.
+No salvage can compute it, since its result depends on an input that no remaining disk has. So only `-UNKNOWN` for each transaction with a lost piece excludes that.
+That was built and undone: one paused node then turned 7 of 100 committed transactions into `-UNKNOWN`, and `TestPausedPartnerNodeCausesNoNoquorumAtItsSite` failed.
+
+**Tests.** `nodesim.TestSalvageHasTransactionThatTheLostPartitionAcknowledged` and `router.TestRuleX25ResultOfATransactionWaitsForItsLastPiece`. `TestSalvageHasTransactionThatIsAcknowledgedAfterItsIntactPartitionCrashed` is expected to fail.
 
 ## A piece that is not yet suspended
 

@@ -25,12 +25,26 @@ func TestAnsweredTransactionBlocksNoKey(t *testing.T) {
 			losePiece()
 		}
 		s.sent[0].done(replyOK)
-		s.expectReply("MSET a 1 b 1", "+OK")
 		if !isLostFirst {
 			losePiece()
 		}
+		s.expectReply("MSET a 1 b 1", "+OK")
 		s.submitLines("SET a 2")
 		s.expectSent("1:a=2")
+	}
+}
+
+func TestRuleX25ResultOfATransactionWaitsForItsLastPiece(t *testing.T) {
+	for _, lastReply := range []Reply{replyOK, ReplyUnknown} {
+		s := newSlotScript(t)
+		s.submitLines("MSET a 1 b 1")
+		s.expectSent("[0:b=1]", "[1:a=1]")
+		s.sent[0].done(replyOK)
+		if s.expectReply("MSET a 1 b 1", ""); s.replies["MSET a 1 b 1"] != "" {
+			t.Fatalf("the transaction has the reply %q after its first piece; expected none", s.replies["MSET a 1 b 1"])
+		}
+		s.sent[1].done(lastReply)
+		s.expectReply("MSET a 1 b 1", "+OK")
 	}
 }
 

@@ -25,6 +25,8 @@ type transaction struct {
 	isAnswered    bool
 	dispatchCount int
 	dispatchTime  time.Duration
+	// deferredReply is the result of a write, from its first piece's reply until its last one's.
+	deferredReply *Reply
 	// remote is valid while the transaction is in remoteTransactions.
 	remote *link
 	// lostCount is the number of lost pieces that a hold awaited. successors has the values of overtakingKeys for the keys of the lost pieces.
@@ -86,15 +88,24 @@ func (t *task) deriveTask(operation command.Operation, receiveReply func(Reply))
 	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index, wasHeld: t.wasHeld}
 }
 
-// receivePieceReply answers t with its first result or refusal, or else with ReplyUnknown after the last piece.
+// receivePieceReply answers t with its first result or refusal, or else with ReplyUnknown after the last piece. The result of
+// a write also waits for the last piece, since each piece's reply shows that its partition has synced the inputs (rule X25).
 func (c *core) receivePieceReply(t *transaction, reply Reply) {
-	if t.pendingCount--; t.isAnswered || reply.Outcome == replica.OutcomeUnknown && t.pendingCount > 0 {
+	if t.pendingCount--; t.pendingCount == 0 && t.deferredReply != nil {
+		c.sendReply(t.requester, *t.deferredReply)
+	}
+	if t.isAnswered || reply.Outcome == replica.OutcomeUnknown && t.pendingCount > 0 {
 		return
 	}
 	if t.isAnswered = true; reply.Outcome == replica.OutcomeUnknown {
 		c.recordUnknownWrite(t.session, &t.task, c.taskCount)
 	} else if len(c.lostWrites) > 0 && t.pendingCount > 0 {
 		c.answerLostWrites()
+	}
+	if t.pendingCount > 0 && reply.Outcome == replica.OutcomeExecuted && t.operation.Kind == command.KindWrite {
+		deferred := reply
+		deferred.Data, t.deferredReply = slices.Clone(reply.Data), &deferred
+		return
 	}
 	c.sendReply(t.requester, reply)
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -111,10 +112,18 @@ func TestSalvageRefusesSplitTransactionsAndNamesTheirKeys(t *testing.T) {
 	})
 }
 
+// killFirstPartition kills those of its nodes at sites 0 and 1 that run.
+func (p procedure) killFirstPartition() {
+	for _, machines := range p.Sites[:2] {
+		if machines[0].IsRunning() {
+			machines[0].Kill()
+		}
+	}
+}
+
 // crashAndWipeSecondPartition restarts partition 0 from its disks and partition 1 without them, at sites 0 and 1. It also starts the stopped site 2.
 func (p procedure) crashAndWipeSecondPartition() {
-	p.Sites[0][0].Kill()
-	p.Sites[1][0].Kill()
+	p.killFirstPartition()
 	restartEmpty(p.Sites[0][1], p.Sites[1][1])
 	for _, m := range append(p.ListMachines(2), p.Sites[0][0], p.Sites[1][0]) {
 		m.Start()
@@ -207,25 +216,57 @@ func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *te
 	})
 }
 
-// The piece of partition 1 answers the transaction while the slower disks of partition 0 still sync its input.
+const survivorSyncDuration = 90 * time.Millisecond
+
+// checkSalvageHasTransaction calls sendTransaction, which sets both counterKeys to 1, while partition 0 has the slower disks.
+// It then crashes that partition and wipes the other.
+func (p procedure) checkSalvageHasTransaction(sendTransaction func()) error {
+	time.Sleep(storeFlushDuration)
+	p.stopLastSite()
+	m := p.Sites[0][0]
+	m.SetSyncDuration(survivorSyncDuration)
+	p.Sites[1][0].SetSyncDuration(survivorSyncDuration)
+	sendTransaction()
+	p.crashAndWipeSecondPartition()
+	directory, _, err := p.runSalvage(m, true)
+	testutil.RequireNoError(p.t, err)
+	if count := p.restoreCounters(directory)[0]; count != 1 {
+		return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 1", count, counterKeys[0])
+	}
+	return nil
+}
+
+// The piece of partition 1 has its result while partition 0 still syncs its input.
 func TestSalvageHasTransactionThatTheLostPartitionAcknowledged(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		const syncDuration = 90 * time.Millisecond
-		time.Sleep(storeFlushDuration)
-		p.stopLastSite()
-		m := p.Sites[0][0]
-		m.SetSyncDuration(syncDuration)
-		p.Sites[1][0].SetSyncDuration(syncDuration)
-		p.incrementCounters(m, 1)
-		p.crashAndWipeSecondPartition()
-		directory, _, err := p.runSalvage(m, true)
-		testutil.RequireNoError(t, err)
-		count := p.restoreCounters(directory)[0]
-		knownissue.ExpectIntermittentFailure(t, func() error {
-			if count != 1 {
-				return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 1", count, counterKeys[0])
+		testutil.RequireNoError(t, p.checkSalvageHasTransaction(func() { p.incrementCounters(p.Sites[0][0], 1) }))
+	})
+}
+
+// Partition 0 crashes during its last sync for a transaction. The client's node survives, and answers without the lost piece.
+func TestSalvageHasTransactionThatIsAcknowledgedAfterItsIntactPartitionCrashed(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		var reply string
+		err := p.checkSalvageHasTransaction(func() {
+			m := p.Sites[0][1]
+			var crashDelay time.Duration
+			for range 3 { // The first transactions with slow disks take longer.
+				startTime := time.Now()
+				p.requireFirstReply(m, "OK", "MSET", storedKeys[0], 1, storedKeys[1], 1)
+				crashDelay = time.Since(startTime) - survivorSyncDuration
+				time.Sleep(settlingDuration)
 			}
-			return nil
+			var client sync.WaitGroup
+			client.Go(func() { reply = p.runCommand(m, "MSET", counterKeys[0], 1, counterKeys[1], 1) })
+			time.Sleep(crashDelay)
+			p.killFirstPartition()
+			client.Wait()
+		})
+		knownissue.ExpectIntermittentFailure(t, func() error {
+			if reply != "OK" {
+				return nil
+			}
+			return err
 		})
 	})
 }
