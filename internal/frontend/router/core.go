@@ -95,6 +95,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			owners: listOwners(nil), holds: map[Session]*hold{}, spanningReads: map[Session]map[order.KeyHash]*spanningRead{},
+			slotReadIndexes:    map[Session]slotReadIndex{},
 			remoteTransactions: map[Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}

@@ -24,7 +24,8 @@ type slotRouting struct {
 	// requests go there too, since a flow would otherwise drain at each change of its route.
 	remoteTransactions map[Session]*transaction
 	// spanningReads has the latest unfinished read of each session and key.
-	spanningReads map[Session]map[order.KeyHash]*spanningRead
+	spanningReads   map[Session]map[order.KeyHash]*spanningRead
+	slotReadIndexes map[Session]slotReadIndex
 	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.
 	isInterrupted, hasServed map[slotmap.PartitionID]bool
 }

@@ -19,7 +19,7 @@ const maxChainLength = 8
 
 // deferWrite reports whether t, which follows the reads earlier, is a write that now waits for them.
 func (c *core) deferWrite(session Session, t *task, earlier []*spanningRead) bool {
-	if t.operation.Kind != command.KindWrite || t.operation.HasScript || t.index != c.taskCount || !c.isLongChain(earlier) {
+	if t.operation.Kind != command.KindWrite || t.index != c.taskCount || !c.isLongChain(earlier) {
 		return false
 	}
 	c.requestBytes += getChargedBytes(&t.operation)

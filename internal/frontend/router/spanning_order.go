@@ -11,7 +11,7 @@ import (
 
 // A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
 // after it, and repeated with it. Before any other operation on its keys starts, it is repeated at once, as a transaction.
-// See spanning_start.go for the order of their snapshots, and spanning_chain.go for long chains of reads.
+// See spanning_start.go for the order of their snapshots, spanning_chain.go for long chains of reads, and spanning_script.go for scripts.
 
 // orderAfterReads precedes the routing of t, and reports whether it has started t itself.
 func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
@@ -41,11 +41,15 @@ func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRe
 	switch reads := c.spanningReads[session]; {
 	case len(reads) == 0, t.isMerged, t.operation.Kind == command.KindStaleRead: // That never waits for earlier operations.
 	case t.operation.HasScript:
-		for _, read := range reads {
+		for _, read := range c.listReadsInSlots(session, &t.operation) {
 			addRead(read)
 		}
 	default:
-		for _, key := range t.operation.Keys {
+		keys := t.operation.Keys
+		if c.slotReadIndexes[session] != nil { // A script may be deferred.
+			keys = listConflictingKeys(&t.operation)
+		}
+		for _, key := range keys {
 			addRead(reads[key])
 		}
 	}
@@ -176,19 +180,21 @@ func (c *core) registerRead(read *spanningRead) {
 		reads = make(map[order.KeyHash]*spanningRead, len(read.operation.Keys))
 		c.spanningReads[read.session] = reads
 	}
-	for _, key := range read.operation.Keys {
+	for _, key := range read.listRegisteredKeys() {
 		reads[key] = read
 	}
+	c.slotReadIndexes[read.session].addRead(read)
 }
 
 func (c *core) unregisterRead(read *spanningRead) {
 	reads := c.spanningReads[read.session]
-	for _, key := range read.operation.Keys {
+	for _, key := range read.listRegisteredKeys() {
 		if reads[key] == read {
 			delete(reads, key)
 		}
 	}
-	if len(reads) == 0 {
+	if c.slotReadIndexes[read.session].removeRead(read); len(reads) == 0 {
 		delete(c.spanningReads, read.session)
+		delete(c.slotReadIndexes, read.session)
 	}
 }
