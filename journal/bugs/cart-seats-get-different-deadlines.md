@@ -18,7 +18,19 @@ The call needs cluster version 2. No execution or row changes.
 
 **Cost.** One call to each node of the site and one more round of probes, for each sweep that finds such a start. A paused node delays that sweep by 500 ms.
 
-**Limits.** Each partition still settles by its own interval, so the deadlines can differ by about a round trip. They differ by more if the site's node of the first partition is down at the settlement, or has restarted since the origin did.
-A reviewer paused one node of the coordinating site on real processes, and four carts then had one seat for 7.4 s. Asking other sites would cover that, but would delay the sweep and its refunds by wide-area calls while a node is down. It was not built.
+**Limits.** Each partition still settles by its own interval, so the deadlines can differ by about a round trip.
 
-**Tests.** `nodesim.TestProvisionalDeadlinesOfACartAreSettledTogether`. `TestProvisionalDeadlinesOfACartAreSettledTogetherWhileANodeIsDown` is an expected failure.
+**Test.** `nodesim.TestProvisionalDeadlinesOfACartAreSettledTogether`.
+
+## A node of the coordinating site is down
+
+**Found by** a model that reviewed that fix. It paused one node of the coordinating site on real processes, and four carts then had one seat for 7.4 s.
+
+**Cause.** Only that node of the site had probed the start's process. A restart of it since the origin's had the same effect.
+
+**Fix.** If no node of the site knows the process, the replica asks all nodes of the other sites. The sweep leaves that start unsettled until one reports the process, or all calls have ended.
+Each report advances by the monotonic clock from its arrival, so an age is never too high. The calls run in the background, because a silent node would otherwise hold the sweep beyond its watchdog's 2 s.
+
+**Cost.** One call to each of those nodes, at most once in 10 s for each partition. If no node knows the process, as after a restart of all, the settlement and so the deadline are later by those calls, up to 2.9 s while a node is silent.
+
+**Tests.** `nodesim.TestProvisionalDeadlinesOfACartAreSettledTogetherWhileANodeIsDown` and `TestProvisionalDeadlinesWithUnknownStartAreSettledWhileANodeIsSilent`.

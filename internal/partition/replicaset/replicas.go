@@ -159,7 +159,7 @@ func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.Partit
 		Machine:        opened,
 		Log:            s.Storage.Log,
 		ProofFile:      proofFile,
-		Monitor:        siteMonitor{s.Monitor, s},
+		Monitor:        siteMonitor{s.Monitor, s, new(uptimeSearch)},
 		Logger:         s.Logger.With("partition", id),
 		Metrics:        s.Metrics.Partitions,
 		OnFailure:      s.ReportFailure,

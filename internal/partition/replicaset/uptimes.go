@@ -14,7 +14,8 @@ import (
 )
 
 // A transaction or a slot move gives a partition provisional deadlines whose start is on a node that it does not probe.
-// Another node of the site does, so the sweep takes the age of that start from there (rule T6).
+// Another node of the site does, so the sweep takes the age of that start from there (rule T6). If that node is down or has
+// restarted, an uptimeSearch asks the other sites.
 
 const (
 	methodListUptimes rpc.Method = "list-uptimes"
@@ -25,21 +26,34 @@ const (
 // siteMonitor is the partition.Monitor of a Set.
 type siteMonitor struct {
 	*clock.Monitor
-	set *Set
+	set    *Set
+	search *uptimeSearch
 }
 
-// ConfirmBounds calls the site's other nodes only for a start that this node cannot date.
+// ConfirmBounds calls the site's other nodes only for a start that this node cannot date, and other sites only if this one knows
+// nothing of its process. The result is zero while the latter may still report it, which leaves that start to a later sweep.
 func (m siteMonitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp {
 	measureAge := m.SnapshotAges()
 	confirmOwn := sync.OnceValue(func() func(order.Uptime) order.Timestamp { return m.Monitor.ConfirmBounds(ctx) })
-	confirmFetched := sync.OnceValue(func() func(order.Uptime) order.Timestamp {
-		return m.ConfirmReportedBounds(ctx, m.set.fetchUptimes(ctx))
+	fetchSiteUptimes := sync.OnceValue(func() []clock.UptimeReport { return append(m.set.fetchUptimes(ctx), m.ListUptimes()...) })
+	confirmFetched := sync.OnceValue(func() func(order.Uptime) order.Timestamp { return m.ConfirmReportedBounds(ctx, fetchSiteUptimes()) })
+	pollSearch := sync.OnceValues(func() ([]clock.UptimeReport, bool) { return m.search.pollReports(ctx, m.set) })
+	confirmSearched := sync.OnceValue(func() func(order.Uptime) order.Timestamp {
+		reports, _ := pollSearch()
+		return m.ConfirmReportedBounds(ctx, reports)
 	})
 	return func(start order.Uptime) order.Timestamp {
 		if measureAge(start) > 0 || version.GetActive() < 2 {
 			return confirmOwn()(start)
 		}
-		return confirmFetched()(start)
+		hasProcess := func(report clock.UptimeReport) bool { return report.Process == start.Process }
+		if slices.ContainsFunc(fetchSiteUptimes(), hasProcess) {
+			return confirmFetched()(start)
+		}
+		if reports, isRunning := pollSearch(); isRunning && !slices.ContainsFunc(reports, hasProcess) {
+			return 0
+		}
+		return confirmSearched()(start)
 	}
 }
 

@@ -4,18 +4,18 @@ package nodesim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkCartSettlement reboots five sites, of which four return, two with wrong clocks. The interval is open until those are repaired.
-// The machines in killed stop at that repair.
-func (p procedure) checkCartSettlement(killed ...*Machine) (violation error) {
-	const holdDuration, maxLateness = 10 * time.Minute, time.Second
+// applyFault follows that repair. The result is an error if a deadline is over maxLateness late.
+func (p procedure) checkCartSettlement(maxLateness time.Duration, applyFault func()) (violation error) {
+	const holdDuration = 10 * time.Minute
 	m := p.Sites[2][0]
 	for _, machine := range p.ListMachines() {
 		machine.PowerOff()
@@ -40,9 +40,7 @@ func (p procedure) checkCartSettlement(killed ...*Machine) (violation error) {
 			machine.Start()
 		}
 	}
-	for _, machine := range killed {
-		machine.Kill()
-	}
+	applyFault()
 	time.Sleep(20 * time.Second)
 	for _, key := range storedKeys {
 		deadline, err := strconv.ParseInt(p.runCommand(m, "PEXPIRETIME", key), 10, 64)
@@ -57,12 +55,28 @@ func (p procedure) checkCartSettlement(killed ...*Machine) (violation error) {
 }
 
 func TestProvisionalDeadlinesOfACartAreSettledTogether(t *testing.T) {
-	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) { testutil.RequireNoError(t, p.checkCartSettlement()) })
+	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+		testutil.RequireNoError(t, p.checkCartSettlement(time.Second, func() {}))
+	})
 }
 
 // Site 0 coordinates partition 1, and only its node of partition 0 has probed the start.
 func TestProvisionalDeadlinesOfACartAreSettledTogetherWhileANodeIsDown(t *testing.T) {
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkCartSettlement(p.Sites[0][0]) })
+		testutil.RequireNoError(t, p.checkCartSettlement(time.Second, p.Sites[0][0].Kill))
+	})
+}
+
+// No node knows the start's process, so both deadlines count from their settlement, which is over 20 s after the cart.
+func TestProvisionalDeadlinesWithUnknownStartAreSettledWhileANodeIsSilent(t *testing.T) {
+	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
+		testutil.RequireNoError(t, p.checkCartSettlement(35*time.Second, func() {
+			for _, machine := range p.ListMachines() {
+				machine.PowerOff()
+			}
+			for _, machine := range slices.Concat(p.Sites[:4]...) {
+				machine.Start()
+			}
+		}))
 	})
 }
