@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -83,6 +84,12 @@ func TestMalformedStoreIsReplacedOnceAMajorityReturns(t *testing.T) {
 	testutil.WaitUntil(t, "the node runs without its replica", func() bool {
 		nodeCount, _ := c.countLogLines(stoppedReplicaMessage)
 		return nodeCount == 1
+	})
+	waitUntil(t, func() error {
+		if err := c.getOptions(0).Client.Call(t.Context(), http.MethodGet, "/readyz", nil, nil); err == nil || !strings.Contains(err.Error(), "partition 0 of this node") {
+			return fmt.Errorf("/readyz returned %w; expected an error that names partition 0", err)
+		}
+		return nil
 	})
 	c.ApplyFault("start", "site1")
 	waitUntil(t, func() error {

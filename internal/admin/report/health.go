@@ -92,6 +92,11 @@ func (r *Reporter) CheckReadiness() error {
 		}
 		readiness.IsRestoring = readiness.IsRestoring || described.IsRestoring
 	}
+	for _, id := range v.Placement.GetPartitions(v.Self) {
+		if assignment := v.Membership.FindPartition(id); v.Partitions[id] == nil && assignment != nil && !assignment.IsMoving(v.Cluster.GetSite(v.Self)) {
+			readiness.StoppedPartitions = append(readiness.StoppedPartitions, int(id)) // Its store is malformed, or not open yet.
+		}
+	}
 	return health.CheckReadiness(readiness)
 }
 
