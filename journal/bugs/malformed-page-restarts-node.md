@@ -9,6 +9,9 @@
 **Fix.** The store records the failure in the empty file `MALFORMED`. The next `Open` removes that file and fails with `ErrUnreadable`, so the node quarantines the store if a majority serves without it.
 Otherwise the store opens again. The file `DAMAGED` would not do: a bug that corrupts a page at every replica would then have quarantined all copies. Earlier releases ignore the new file.
 
+**After a rollback.** The file is not gated. I created it at each node of a three-node cluster before its rollback to a build of 05be01f4. That release served all types, passed `verify`, quarantined nothing, and left the file in place through a further restart.
+At the next rolling upgrade the file was consumed, and the one store that I looked at was quarantined and refilled. All keys were then read at each node, and `verify` passed. So the cost of a leftover file is one repair.
+
 **Cost.** One more system call when a store opens.
 
 **Test.** `statemachine.TestMalformedPageFailsOnlyTheNextOpen`.

@@ -20,6 +20,10 @@ Under a delegate, a piece that meets a longer delay takes another round.
 Under `auto`, with slow processors at one site between the pauses, 1 of 56 seeds still gave one connection three `-OVERLOADED` for commands that it sent 2.4 s after the faults. No lead was long there.
 The protocol clocks of that site's two nodes differed by about 100 ms, and its transactions on hot keys took up to 39 rounds of offers. I did not trace why. `TestServiceResumesAfterPausesAndSlowProcessors` is expected to fail in some seeds.
 
+It also shows without slow processors if one site is over 300 ms away. In seed 56 of the mixed load, under `leaderless`, that site gave `-OVERLOADED` to four commands that were sent 2.1 s after the faults.
+They were in pipelines of up to 48 commands on four hot slots, and the site had rejoined its partition's epoch 0.7 s after the faults. The same seed without faults had no error. I did not trace or try to fix it.
+That was 1 of 24 such seeds, and later commits changed its schedule. `TestServiceResumesAfterPausesWithADistantSite` is expected to fail in some seeds.
+
 ## Tests
 
 `TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.

@@ -31,6 +31,41 @@ Each seed now draws its proportions, and a third have no transaction across slot
 
 For the first version, several fixes were reverted in one build, and at least one failure of each row was attributed by its message or cycle. For the last column each was reverted alone.
 
+## Which check finds which row
+
+The table above is from earlier commits. This one is from 6a857616, unless it says "earlier". Any change to a node shifts the schedules, and so the seeds.
+
+| Row | Reverted alone | Check | Seeds that fail |
+| --- | --- | --- | --- |
+| L1 | Mutation "a write of a page does not declare its slot" | Mixed load, by declared access | 1 and 14, of those two |
+| L2 | Rule 7's margin, final timestamp, majority's clock and wait of reads. Rule 22 stayed | Mixed load, order after `-UNKNOWN` | 24 and 28, of 8, 24, 28 and 36. Earlier, 5 of the 12 from 4 to 48 |
+| L2 | The same without the final timestamp | The same | Earlier, 28 of the same four |
+| L2 | The final timestamp, and the [caps of a piece's lead](../bugs/service-resumes-late-after-pauses.md), which 05be01f4 lacks too | The same | 32, of 32, 36, 48 and 68. With the caps, earlier, **none** of eight by that check |
+| L4 | Mutation "a replay ignores the logged inputs" | Backups under the mixed load | 1 and 2, of 1 to 4 |
+| C1 | Mutation "a large change that replaced a deletion is an insertion" | Mixed load, digests | 3 and 6, of 1, 3 and 6 |
+| C2 | See above | Mixed load, order on a connection | Earlier, 14 |
+| C3 | See above | `test/cost` | Earlier, three requests |
+| W1 | See above | Mixed load, strict serializability | Earlier, 1. The narrower mutation "a read starts before all its watches" is **not found** by 1, 2, 3, 5 or 6 |
+| W3 | The record of a single command's limit error | Mixed load, replies to one token | 5, of 1, 2, 3, 5 and 6. The limit of a transaction's inputs was not reverted, and the load does not approach it |
+| S2 | See above | Permissions in every form | Earlier, the default seeds. **No** generic check has a second user's token |
+
+CI runs only seed 1 of the mixed load, so for L2, C1, C2 and W3 it relies on their own tests.
+
+## Attempts near their deadlines
+
+The check of `-UNKNOWN` existed, but the load rarely gave it a case. A router starts no command in the last 1.2 s, so only a second attempt is late. It must come from a site that is further from the reader than the reader's majority is.
+On a hot key the read probably waits for other writes anyway. Every fourth seed therefore has a distant site, new keys, scripts that list only some of their keys, and a read at every node after `-UNKNOWN`. The other seeds are unchanged.
+
+| Faults, with L2 reverted | Seeds that found it |
+| --- | --- |
+| Pauses of a partition or its majority, and outbound delays, of 2 to 4 s, in five variants of the load | 2 of 60 |
+| An inbound cut of the distant site, or a pause of the majority, of 1.5 to 3.6 s | 0 of 8. Few attempts of that site started late |
+| Several kinds of fault for 1 to 2.4 s, with a site 100 to 300 ms further away | 0 of 16 |
+| Mostly pauses of a whole partition for 1.2 to 2 s, with a site 200 or 300 ms further away | 5 of 12 |
+
+So the plan was tuned on the reverted build, although no check knows the trigger. Pairing each new key with a hot one of its slot found nothing in 16 of the first row's seeds.
+Of the 24 seeds from 4 to 96 without a revert, one [resumed service late](../bugs/service-resumes-late-after-pauses.md#what-remains).
+
 ## Runs of reads
 
 The first version used 12 slots, so a resize rarely moved one under a pipelined read. Two thirds of the seeds now add pipelines of overlapping `MGET`s and then `INCR`s on 512 further slots. The other seeds are unchanged.
