@@ -9,8 +9,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md), [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) | A later write whose protocol clock is behind |
 | L3 | Partly | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | If 05be01f4 runs on both directories |
 | L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A power loss before the sync of a transaction that the lost partition has acknowledged, and cluster version 1 |
-| L5 | Partly † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) | A token whose slot moves after a second fault of most clocks |
-| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. Two prototypes failed; any fix must replicate each refused token |
+| L5 | Fixed † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |  |
+| L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. Two prototypes and two variants of replicated marks failed or cost too much |
 | L7 | Fixed | [closed-waiter-pops-member](closed-waiter-pops-member.md) |  |
 | L8 | Fixed † | [backup-lacks-change-log-or-setting](backup-lacks-change-log-or-setting.md) |  |
 | L9 | Fixed | [trust-disk-accepts-overwritten-files](trust-disk-accepts-overwritten-files.md) |  |
@@ -40,7 +40,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | W13 | Fixed | [one-wrong-clock-delays-holds](one-wrong-clock-delays-holds.md) |  |
 | W14 | Fixed † | [keys-shows-half-of-transaction](keys-shows-half-of-transaction.md) | `STALEGET` stays the weak read |
 | S1 | Fixed | [removed-user-keeps-open-access](removed-user-keeps-open-access.md), [removed-authority-keeps-connections](removed-authority-keeps-connections.md) |  |
-| S2 | Partly † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) | The token of a write without keys |
+| S2 | Fixed † | [call-publishes-forbidden-notification](call-publishes-forbidden-notification.md), [restricted-user-accesses-any-channel](restricted-user-accesses-any-channel.md), [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) |  |
 | S3 | Fixed | [diagnostics-show-secrets](diagnostics-show-secrets.md), [removed-node-keeps-log](removed-node-keeps-log.md) |  |
 | S4 | Fixed | [crash-loses-audit-records](crash-loses-audit-records.md), [diagnostics-show-secrets](diagnostics-show-secrets.md), [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |  |
 | O1 | Fixed | [protocol-clocks-return-slowly](protocol-clocks-return-slowly.md) |  |
@@ -92,7 +92,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | An `-UNKNOWN` write follows a later command after pauses | Fixed | [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) |
 | valkey-glide loses a `WATCH` | Fixed | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
 | node-redis's prefix disables a `CHECK` | Fixed | [glide-and-node-redis-lose-guards](glide-and-node-redis-lose-guards.md) |
-| `TOKEN ... EX` is shortened by wrong clocks | Fixed as far as L5 is † | [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |
+| `TOKEN ... EX` is shortened by wrong clocks | Fixed † | [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |
 | Scripts of a burst share `TIME` | Fixed † | [burst-of-scripts-shares-time](burst-of-scripts-shares-time.md) |
 | node-redis loses its shard channels | Fixed | [node-redis-cluster-loses-shard-channel](node-redis-cluster-loses-shard-channel.md) |
 | Workers exit during an outage | Open | [parts-of-libraries-fail](parts-of-libraries-fail.md) |
@@ -133,12 +133,12 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Suspected regression: more `-UNKNOWN` in a severe overload | Partly: three causes are fixed, but its script still failed 2 of 5 runs on a busy machine | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
 | A read is refused for an unknown write that never was | Fixed | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
 | Regression: `KEYS` omitted live keys after a `WATCH` | Fixed | [keys-omits-live-keys-after-watch](keys-omits-live-keys-after-watch.md) |
-| A cart is reordered at shard addresses | Partly: unrecognized clients remain | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| A cart is reordered at shard addresses | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | `-CROSSSLOT` kept a script's writes | Fixed † | [crossslot-script-keeps-writes](crossslot-script-keeps-writes.md) |
-| A cart's seats get different deadlines | Partly † | [cart-seats-get-different-deadlines](cart-seats-get-different-deadlines.md) |
-| The first transaction after a wrong boot ends a partner's holds | Partly † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| A cart's seats get different deadlines | Fixed † | [cart-seats-get-different-deadlines](cart-seats-get-different-deadlines.md) |
+| The first transaction after a wrong boot ends a partner's holds | Fixed, in part by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | `RENAME` into a partition with a later time ended its key | Fixed by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
-| `KEYS` omits holds while partitions disagree | Partly † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| `KEYS` omits holds while partitions disagree | Fixed, in part by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | A malformed page restarts its node indefinitely | Partly: not if every replica has it | [malformed-page-restarts-node](malformed-page-restarts-node.md) |
 | A resumed import adopted freed pages | Fixed †; its later pages can stay unfreed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | A restore before the finalization dropped a refund to a fraction | Fixed by a refusal | [refund-is-dropped](refund-is-dropped.md) |
@@ -148,15 +148,22 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A salvage lacked the writes above a piece that was not suspended yet | Fixed | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
 | Healthy sites fail commands after two failures | Partly | [healthy-sites-fail-commands-after-two-failures](healthy-sites-fail-commands-after-two-failures.md) |
 | Regression: a slot move refused a preliminary read | Fixed | [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) |
-| Transactions were refused after late clocks under local reads | Partly: for up to a minute behind a suspended piece | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
+| Transactions were refused after late clocks under local reads | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
 | Regression: a pipeline of changed reads stalled its node | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
 | Regression: a write behind a long chain was refused on long links, or during a move | Fixed | [write-behind-long-chain-is-refused](write-behind-long-chain-is-refused.md) |
 | Regression: valkey-glide's `ONCE` was reordered during an upgrade | Fixed | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | Regression: other programs' members were taken for Sidekiq's jobs | Fixed † | [library-scripts-exceed-limits](library-scripts-exceed-limits.md) |
 | A joining node ignored the token rules of restricted users | Fixed | [restricted-user-aborts-foreign-write](restricted-user-aborts-foreign-write.md) |
-| Staggered failures refuse transactions | Open | [staggered-failures-refuse-transactions](staggered-failures-refuse-transactions.md) |
+| Staggered failures refuse transactions | Fixed | [staggered-failures-refuse-transactions](staggered-failures-refuse-transactions.md) |
 | Regression: a resumed restore did not name omitted collections | Fixed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | Regression: a restart after a step to a partner's clock refused transactions | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
-| A joining node applies the limits of cluster version 1 | Open | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
-| A paused partner node gives a false `-NOQUORUM` | Open | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
+| A joining node applies the limits of cluster version 1 | Fixed | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
+| A paused partner node gives a false `-NOQUORUM` | Fixed, unless a later command on its keys may take effect | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
 | A follower covers no time under wrong clocks | Open | [follower-covers-no-time-under-wrong-clocks](follower-covers-no-time-under-wrong-clocks.md) |
+| A hung disk gives carts `-NOQUORUM` | Fixed | [hung-disk-gives-carts-noquorum](hung-disk-gives-carts-noquorum.md) |
+| Regression: a hung disk gives committed writes `-UNKNOWN` | Open; the fix stays, since the old bug lost writes | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
+| Regression: `MGET` showed half of an expired cart after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| Regression: an export kept an ended refund after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| Regression: an export omitted live keys during a pending step | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| An import dropped an unbound refund after `accept-time` | Fixed † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| A distant site refuses commands 2 s after pauses | Open | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
