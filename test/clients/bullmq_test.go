@@ -1,6 +1,11 @@
 package clients
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+)
 
 func TestBullMQ(t *testing.T) {
 	address, remoteAddress := startCluster(t)
@@ -10,4 +15,11 @@ func TestBullMQ(t *testing.T) {
 			runNodeScript(t, "bullmq.js", library, address, remoteAddress)
 		})
 	}
+}
+
+func TestBullMQCompletesAJobWhoseResultWasRefused(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	requireNoOutput(t, runNodeScript(t, "bullmq_outage.js", "ioredis", cluster.GetFile().Nodes[0].ClientAddress,
+		clustertest.BuildExecutable(t), cluster.GetDataDirectory()))
 }

@@ -8,6 +8,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -47,4 +51,37 @@ func TestEveryPhpredisClientReconnectsAfterFailedCheck(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+func runPHPScript(t *testing.T, script, mode, address string, arguments ...string) string {
+	t.Helper()
+	host, port, _ := net.SplitHostPort(address)
+	return runProgram(t, "", "php", append([]string{"php/" + script, mode, host, port}, arguments...)...)
+}
+
+func TestPhpredisThrowsForARefusal(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.GetFile().Nodes[0]
+	cluster.ApplyFault("partition", node.Site)
+	client := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
+	testutil.WaitUntil(t, "the site refuses writes", func() bool { return redis.HasErrorPrefix(client.Incr(t.Context(), "probe").Err(), "NOQUORUM") })
+	t.Run("Redis", func(t *testing.T) {
+		testutil.RequireNoError(t, parsePrintedError(runPHPScript(t, "refusal.php", "Redis", node.ClientAddress)))
+	})
+	t.Run("RedisCluster", func(t *testing.T) {
+		expectPrintedError(t, runPHPScript(t, "refusal.php", "RedisCluster", node.ClientAddress))
+	})
+}
+
+func TestPhpredisWithAPrefixCannotHoldASoldSeat(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	recipe := findInDocument(t, "docs/clients.md", "(?s)```php\n(.*?)```")[0]
+	for _, method := range []string{"MULTI", "RECIPE"} {
+		t.Run(method, func(t *testing.T) {
+			testutil.RequireNoError(t, parsePrintedError(runPHPScript(t, "prefixed_check.php", method, address, recipe)))
+		})
+	}
+	t.Run("FCALL without _prefix", func(t *testing.T) { expectPrintedError(t, runPHPScript(t, "prefixed_check.php", "FCALL", address)) })
 }

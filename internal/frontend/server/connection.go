@@ -72,6 +72,8 @@ type connection struct {
 	writes          *writeHistory
 	// writeDigest is that of the current command, until it has a request.
 	writeDigest writeDigest
+	// refusalFormat is that of the current command.
+	refusalFormat refusalFormat
 	// hasFilledBuffer is set if the latest read of the socket may have left input there.
 	hasFilledBuffer bool
 	// waitBytes is the memory of the blocking command that waits.
@@ -206,8 +208,8 @@ func (c *connection) getStartDeadline() time.Time {
 func (c *connection) dispatchCommand(arguments [][]byte) {
 	spec, err := command.FindSpec(arguments)
 	c.beginCall(spec, arguments)
-	if err == nil {
-		err = c.authorizeCommand(spec, arguments)
+	if c.refusalFormat = refusalFormatPlain; err == nil {
+		c.refusalFormat, err = c.selectRefusalFormat(spec, arguments), c.authorizeCommand(spec, arguments)
 	}
 	if err == nil {
 		err = c.checkLibrary(spec)
@@ -306,7 +308,7 @@ func (c *connection) writeBatch(batch *request) error {
 		if current.needsArrayHeader && resp.Type(reply[0]) != resp.TypeError {
 			buffer = resp.AppendArrayHeader(buffer, 1)
 		}
-		buffer = current.protocol.AppendReply(buffer, reply)
+		buffer = current.protocol.AppendReply(buffer, current.refusalFormat.formatReply(reply, current.hasScript))
 		current.returnToPool()
 	}
 	c.sentBytes.Add(uint64(len(buffer)))

@@ -21,6 +21,7 @@ type request struct {
 	isPublication    bool
 	slot             uint16
 	hasScript        bool
+	refusalFormat    refusalFormat
 	returnsValues    bool // true for every read
 	deferred         deferredReplies
 	replyKey         replyKey // 0 unless it is a read of values
@@ -84,7 +85,7 @@ var requestPool sync.Pool
 func (c *connection) startRequest() *request {
 	r := newRequest(c.pipeline, c.identity.protocol)
 	r.deferred, c.deferred, c.hasCapacity = c.deferred, deferredReplies{}, false
-	r.stepwiseExec = c.lastExec
+	r.stepwiseExec, r.refusalFormat = c.lastExec, c.refusalFormat
 	r.write, c.writeDigest = c.writes.startWrite(c.writeDigest), 0
 	return r
 }

@@ -301,6 +301,9 @@ func (c *connection) submitTransaction() error {
 			return newExecAbortError(err.Error())
 		}
 	}
+	if err == nil {
+		err = c.checkKeyPrefix(operation.Payload)
+	}
 	// redis-py never pipelines WATCH, so its caller has had the error.
 	if err == nil && c.transaction.hasFailedWatch() && !c.hasLibraryName("redis-py") {
 		return errEarlierWatch
