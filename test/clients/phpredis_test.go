@@ -65,7 +65,9 @@ func TestPhpredisThrowsForARefusal(t *testing.T) {
 	node := cluster.GetFile().Nodes[0]
 	cluster.ApplyFault("partition", node.Site)
 	client := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
-	testutil.WaitUntil(t, "the site refuses writes", func() bool { return redis.HasErrorPrefix(client.Incr(t.Context(), "probe").Err(), "NOQUORUM") })
+	testutil.WaitUntil(t, "the site refuses writes", func() bool {
+		return redis.HasErrorPrefix(client.Incr(t.Context(), "{seat}probe").Err(), "NOQUORUM")
+	})
 	t.Run("Redis", func(t *testing.T) {
 		testutil.RequireNoError(t, parsePrintedError(runPHPScript(t, "refusal.php", "Redis", node.ClientAddress)))
 	})

@@ -16,7 +16,7 @@ const refusalPattern = /^(NOQUORUM|OVERLOADED|UNKNOWN) /;
 /** @type {import("bullmq").Processor} */
 async function processJob(job) {
   applyFault("partition", "site0");
-  while (await connection.incr("probe").then(() => true, (error) => !error.message.startsWith("NOQUORUM"))) await setTimeout(10);
+  while (await connection.incr("{jobs}probe").then(() => true, (error) => !error.message.startsWith("NOQUORUM"))) await setTimeout(10);
   const moveToCompleted = job.moveToCompleted.bind(job);
   job.moveToCompleted = async (...parameters) => {
     job.moveToCompleted = moveToCompleted;
@@ -25,7 +25,7 @@ async function processJob(job) {
     } catch (error) {
       assert.match(/** @type {Error} */ (error).message, refusalPattern);
       applyFault("heal");
-      while (await connection.incr("probe").then(() => false, () => true)) await setTimeout(10);
+      while (await connection.incr("{jobs}probe").then(() => false, () => true)) await setTimeout(10);
       throw error;
     }
     assert.fail("the result was recorded without a majority");
