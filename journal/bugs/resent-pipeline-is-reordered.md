@@ -135,6 +135,10 @@ With 600 callers and pipelines of 200, in eight phases of 10 or 12 s each, 17 to
 **Cost.** One refusal takes the rest of its pipeline's writes with a token in those slots. Successful writes averaged 22,000 a second with the rule and 23,000 without, and single phases ranged from 8,000 to 51,000.
 A refused write has its slots listed, and its connection keeps up to 2 KiB until its next pipeline. Other writes with a token pay one comparison of the library's name.
 
-**What remains.** W2 still runs if it was submitted before W1's refusal reached the connection, or arrives after all earlier replies, as in the expected failure.
+**Regression,** found by a model that reviewed the fix. go-redis's full-duplex autopipeline sends while replies are pending, so under steady reads its pipeline never ended. After an outage of 2 s, the slot's writes with a token
+were refused until the library drained its connection: within 5 s by default, and not in 20 s with a `FullDuplexMaxHold` of an hour. For go-redis, any input that starts a request after a pause now begins a new pipeline.
+It divides a long pipeline at any byte, and so rarely between requests. redis-py divides one between requests, and keeps the earlier rule (`server.TestRefusalEndsForGoRedisWhileARequestIsInFlight`).
+
+**What remains.** W2 still runs if it was submitted before W1's refusal reached the connection, or counts as a new pipeline, as in the expected failure.
 
 **Tests.** `server.TestRefusedWriteStopsLaterWritesOfAResendablePipeline`, `TestRefusedCartStopsLaterWritesOfEachOfItsSlots` and `TestRefusalStopsWriteWhoseRequestIsIncomplete`.

@@ -13,7 +13,7 @@ import (
 // In a resent pipeline, a refused write runs after a later one that only repeats its recorded reply. So once a write that may have a
 // token is refused, so are the pipeline's later ones with a token in its slots. See journal/bugs/resent-pipeline-is-reordered.md.
 
-// pipelineResendingLibraries resend a whole pipeline after a lost reply. They send the next one only after reading all replies.
+// pipelineResendingLibraries resend a whole pipeline after a lost reply.
 var pipelineResendingLibraries = []string{"go-redis", "redis-py"}
 
 // refusedSlots has the slots of the refused writes of a client's current pipeline. It needs the pipeline's mutex, except for isNonEmpty.
@@ -97,7 +97,8 @@ func (c *connection) findEarlierRefusal(operation *command.Operation) []byte {
 	return nil
 }
 
-// releaseRefusedSlots follows each read of the socket. Input that starts a request after a pause and all replies is taken as a new pipeline.
+// releaseRefusedSlots follows each read of the socket. Input that starts a request after a pause is taken as a new pipeline.
+// redis-py also pauses inside one, but reads all replies before the next. A full-duplex autopipeline of go-redis may never have all replies.
 func (c *connection) releaseRefusedSlots() {
 	p := c.pipeline
 	if !p.refusedSlots.isNonEmpty.Load() || c.hasPartialRequest.Load() || c.hasFilledBuffer {
@@ -105,7 +106,7 @@ func (c *connection) releaseRefusedSlots() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.head == nil {
+	if p.head == nil || c.hasLibraryName("go-redis") {
 		p.refusedSlots.slotBits = big.Int{}
 		p.refusedSlots.isNonEmpty.Store(false)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // startSheddingServer returns a server that sheds its first command on the slot of key.
@@ -52,6 +54,30 @@ func TestRefusalStopsWriteWhoseRequestIsIncomplete(t *testing.T) {
 	client.expectReplies("NOQUORUM ...")
 	client.sendBytes(requests[len(requests)-1:])
 	client.expectReplies("NOQUORUM ...")
+}
+
+// A full-duplex autopipeline of go-redis always has a request in flight. redis-py sends one pipeline in several writes of whole requests.
+func TestRefusalEndsForGoRedisWhileARequestIsInFlight(t *testing.T) {
+	for library, expected := range map[string]string{"go-redis": "OK", "redis-py": "NOQUORUM ..."} {
+		pendingReads := make(chan func([]byte), 1)
+		var hasRefused atomic.Bool
+		client := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+			switch {
+			case operation.Kind != command.KindWrite:
+				pendingReads <- done
+			case hasRefused.Swap(true):
+				done(replyOK)
+			default:
+				done(router.ReplyNoQuorum.Data)
+			}
+		})).connectLibrary(library)
+		client.sendCommands("ONCE held SET seat held", "GET first")
+		finishFirstRead := <-pendingReads
+		client.sendCommands("ONCE sold SET seat sold", "GET second")
+		(<-pendingReads)(replyOK)
+		finishFirstRead(replyOK)
+		client.expectReplies("NOQUORUM ...", "OK", expected, "OK")
+	}
 }
 
 func TestErrorOfAScriptStopsNoLaterWrite(t *testing.T) {
