@@ -33,6 +33,10 @@ and gets `-CROSSSLOT` for a command or transaction on several slots, as from Red
 **Cost.** A client with a handshake takes the hop inside the site, and one client host uses one node, which changes if its source address does. A client without one must send commands on several slots to a client address.
 Each of its commands has its keys extracted and hashed once more. None of that was measured.
 
+**Incomplete,** as a model that reviewed the fix found. ioredis with `disableClientInfo` loads its topology on a RESP2 connection without a handshake, and sends `HELLO 3` on its others. So it had several masters and its carts ran:
+23 to 30 of 30 pipelines were reordered. The name of that connection, `ioredis-cluster(refresher)`, now counts as a handshake. Another name does not, since a program may name only the connections of its commands.
+
 **What remains.** A client with a handshake keeps several masters if it has them from before the finalization, from its configuration, or from another connection that sent none.
+node-redis with RESP2 and `disableClientInfo` only in `rootNodes` reordered 29 of 30 pipelines.
 
 **Tests.** `clients.TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName`, `server.TestOnlyClientWithoutHandshakeIsShownSeveralMasters` and `TestClientWithSeveralMastersIsRefusedCommandsOnSeveralSlots`.

@@ -11,7 +11,7 @@ import (
 
 func TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress(t *testing.T) {
 	seed := startShardedCluster(t)
-	for _, library := range []string{"node-redis-cluster", "glide-cluster"} {
+	for _, library := range []string{"node-redis-cluster", "glide-cluster", "unnamed-ioredis-cluster"} {
 		t.Run(library, func(t *testing.T) { requireNoOutput(t, runNodeScript(t, "cart_order.js", library, seed.ShardAddress)) })
 	}
 }

@@ -157,7 +157,8 @@ func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
 func TestOnlyClientWithoutHandshakeIsShownSeveralMasters(t *testing.T) {
 	_, sharded := startShardServer(t)
 	sharded.connectClient().runScript("CLUSTER INFO => ...cluster_size:2\r\n...")
-	for _, handshake := range []string{"CLIENT SETINFO LIB-NAME other => OK", "HELLO 2 => ..."} {
+	sharded.connectClient().runScript("CLIENT SETNAME other => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
+	for _, handshake := range []string{"CLIENT SETINFO LIB-NAME other => OK", "HELLO 2 => ...", "CLIENT SETNAME ioredis-cluster(refresher) => OK"} {
 		client := sharded.connectClient()
 		testutil.SetClusterVersion(t, 1)
 		client.runScript(handshake, "CLUSTER INFO => ...cluster_size:2\r\n...")

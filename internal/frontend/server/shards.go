@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,6 +19,9 @@ import (
 // which. So an address that answers them is only shown as the sole master. See journal/design/cluster-key-counts.md.
 
 const probePollInterval = 10 * time.Millisecond
+
+// ioredisTopologyConnectionName starts the name of the connection on which ioredis loads its topology. That one sends no HELLO, even if its others do.
+const ioredisTopologyConnectionName = "ioredis-cluster(refresher)"
 
 var errKeyspaceReadAtShard = errors.New("ERR DBSIZE, SCAN and KEYS are not available at a shard_address; connect to a client_address")
 
@@ -57,7 +61,7 @@ func (c *connection) refreshView() *siteView {
 // isShownSlotOwners reports whether the connection is shown several masters, which checkSlots then makes safe. Before cluster
 // version 2, every node shows what the fourth release does, so that a client's topology changes only once.
 func (c *connection) isShownSlotOwners() bool {
-	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello
+	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello || strings.HasPrefix(c.identity.name, ioredisTopologyConnectionName)
 	return c.isShard && !c.misroutesCommands() && (!hasHandshake || !restrictsSlotOwners())
 }
 

@@ -1,6 +1,7 @@
-// Usage: node cart_order.js node-redis-cluster|glide-cluster HOST PORT. Pipelines a transaction on two slots and a later write of its second key.
+// Usage: node cart_order.js node-redis-cluster|glide-cluster|unnamed-ioredis-cluster HOST PORT. Pipelines a transaction on two slots and a later write of its second key.
 // Prints the number of pipelines whose earlier write took effect last, if there is any.
 import { ClusterBatch, GlideClusterClient, Logger } from "@valkey/valkey-glide";
+import { Cluster } from "ioredis";
 import { createCluster } from "redis";
 import { encodeCommands } from "../../../examples/onetripexec/onetrip_exec.mjs";
 
@@ -26,7 +27,16 @@ async function runWithNodeRedis() {
   return Promise.all(seats.map((key) => client.get(key)));
 }
 
-const values = await (library === "glide-cluster" ? runWithGlide() : runWithNodeRedis());
+/** @type {() => Promise<unknown[]>} */
+async function runWithUnnamedIoredis() {
+  const client = new Cluster([{ host, port: Number(port) }], { redisOptions: { disableClientInfo: true } });
+  await Promise.all(calls.map(({ keys, args }) => client.fcall("onetrip_exec", keys.length, ...keys, ...args)));
+  return Promise.all(seats.map((key) => client.get(key)));
+}
+
+/** @type {Record<string, () => Promise<unknown[]>>} */
+const runners = { "glide-cluster": runWithGlide, "node-redis-cluster": runWithNodeRedis, "unnamed-ioredis-cluster": runWithUnnamedIoredis };
+const values = await runners[library]();
 const reorderedCount = values.filter((value) => value !== "sold").length;
 if (reorderedCount > 0) console.log(`${reorderedCount} of ${seats.length} seats are not sold`);
 process.exit(0);
