@@ -35,7 +35,7 @@ func newBackupCommand() *cobra.Command {
 	getOptions := addTransferFlags(command)
 	addRequiredFlag(command, &directory, "output", "new or empty `directory` for the backup")
 	isSalvage := command.Flags().Bool("salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
-	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has")
+	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has, or else to compare with the replicas")
 	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: accept data in which an earlier release may have left a restore unfinished; the keys that it had not written are missing")
 	acceptsSplits := command.Flags().Bool("split-transactions", false, "with --salvage: accept survivors that have only a part of some transactions across partitions")
 	isFollowing := command.Flags().Bool("follow", false, "after the snapshot, append every change until SIGINT or SIGTERM")

@@ -77,6 +77,8 @@ type Survivor struct {
 	UnconfirmedSlots slotmap.Table `json:"unconfirmed_slots,omitempty"`
 	// CompleteTime, unless zero, precedes the acknowledgement of every write that the replica lacks.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
+	// MayPrecedeStepBack means that the wall clocks may have stepped back since they showed CompleteTime.
+	MayPrecedeStepBack bool `json:"may_precede_step_back,omitempty"`
 	// Extent is zero at a node of release 05be01f4.
 	Extent replica.SnapshotExtent `json:"extent"`
 	// SlotTable is that of the epoch of Position. It is set only with Slots.

@@ -13,6 +13,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -30,6 +32,8 @@ type storedBackup struct {
 	hasRows, hasRefunds, hasPages [slotmap.SlotCount]bool
 	// clusterVersions has, at the first slot of each file, the lowest cluster version that accepts its rows.
 	clusterVersions [slotmap.SlotCount]formats.Cluster
+	// latestHorizons has, at the first slot of each file, the latest of its token horizons.
+	latestHorizons [slotmap.SlotCount]order.Milliseconds
 	// incompleteCollections has, at the first slot of each file, the collections that lack a page, or nil.
 	incompleteCollections [slotmap.SlotCount]map[collectionID]pageDeficit
 }
@@ -127,6 +131,11 @@ func (b *storedBackup) countRow(firstSlot uint16, found *part, row rowformat.Row
 	b.hasPages[firstSlot] = b.hasPages[firstSlot] || row.StorageKey[0] == rowformat.RowPage
 	for needed := &b.clusterVersions[firstSlot]; *needed < formats.MaxCluster && (*needed < formats.FirstCluster || row.CheckClusterVersion(*needed) != nil); {
 		*needed++
+	}
+	if row.StorageKey[0] == rowformat.RowHorizon {
+		var horizon order.Milliseconds
+		rowformat.SerializeHorizon(codec.NewDecoder(row.Value), &horizon)
+		b.latestHorizons[firstSlot] = max(b.latestHorizons[firstSlot], horizon)
 	}
 	if found.countRow(row); row.HasRefunds() {
 		b.hasRefunds[row.GetSlot()] = true

@@ -254,7 +254,8 @@ func TestLegacyDeadlineDelayIsTheLowerOfTwoBounds(t *testing.T) {
 	}
 }
 
-func TestFillFromEndsItsStreamWithTheFileOfTheFirstSlot(t *testing.T) {
+// createEmptyBackup returns three files of 100 slots each, with different headers.
+func createEmptyBackup(t *testing.T) *storedBackup {
 	earlier := &storedBackup{Manifest: &Manifest{}, directory: t.TempDir()}
 	for index := range uint16(3) {
 		slots := rowstream.SlotRange{FirstSlot: 100 * index, LastSlot: 100*index + 99}
@@ -266,11 +267,22 @@ func TestFillFromEndsItsStreamWithTheFileOfTheFirstSlot(t *testing.T) {
 		testutil.RequireNoError(t, errors.Join(rowstream.NewWriter(output, header).Close(), output.compressor.Close(), file.Close()))
 		earlier.Files = append(earlier.Files, backupFile{part: part{Header: header}})
 	}
+	return earlier
+}
+
+func copyHeader(t *testing.T, earlier *storedBackup, slots rowstream.SlotRange) rowstream.Header {
 	var stream bytes.Buffer
-	testutil.RequireNoError(t, earlier.copyRows(rowstream.SlotRange{FirstSlot: 150, LastSlot: 255}, &stream))
+	testutil.RequireNoError(t, earlier.copyRows(slots, &stream))
+	header, err := rowstream.Read(&stream, nil)
+	testutil.RequireNoError(t, err)
+	return header
+}
+
+func TestFillFromEndsItsStreamWithTheFileOfTheFirstSlot(t *testing.T) {
+	earlier := createEmptyBackup(t)
 	expected := earlier.Files[1].Header
 	expected.FirstSlot = 150
-	if header, err := rowstream.Read(&stream, nil); err != nil || header != expected {
-		t.Errorf("the header is %+v, %v; expected %+v", header, err, expected)
+	if header := copyHeader(t, earlier, rowstream.SlotRange{FirstSlot: 150, LastSlot: 255}); header != expected {
+		t.Errorf("the header is %+v; expected %+v", header, expected)
 	}
 }

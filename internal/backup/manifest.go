@@ -25,6 +25,8 @@ const (
 	// backupVersion rises with each new format of a row or field of the manifest, which earlier releases would report as damage.
 	backupVersion       = 5
 	oldestBackupVersion = 2
+	// From datedSalvageVersion on, the ClockMilliseconds of a salvage's file is zero or at least the time of its state.
+	datedSalvageVersion = 5
 )
 
 // Manifest describes a backup.
@@ -33,7 +35,7 @@ type Manifest struct {
 	Cluster string `json:"cluster"`
 	// Bootstrap is the admin.DataTarget.Bootstrap of the source. A manifest of version 4 lacks it.
 	Bootstrap string `json:"bootstrap,omitempty"`
-	// StartTime precedes every snapshot of the backup.
+	// StartTime precedes every snapshot of the backup. In a salvage it may be a wrong wall clock.
 	StartTime time.Time `json:"start_time"`
 	// Cut is the state that the files hold. It is nil in a salvage, and in the backups of releases up to 482090b.
 	Cut *cut.Cut `json:"cut,omitempty"`

@@ -269,7 +269,7 @@ func (r *restoreRun) newLoad() *load {
 	mask := r.job.getGenerationNonce()
 	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
-		tokenShift := r.computeTokenShift(r.Files[index].Header)
+		tokenShift := r.computeTokenShift(r.Files[index])
 		return r.scanCompleteRows(r.Files[index], func(row rowformat.Row) error {
 			// The write of a record creates the garbage row of a live collection.
 			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {

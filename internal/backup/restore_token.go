@@ -7,7 +7,6 @@ import (
 	"os"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -57,12 +56,24 @@ func isClientToken(row rowformat.Row) bool {
 
 // computeTokenShift returns the time from a file's state to the start of the job. Clocks that are ahead look like an
 // old backup, so that time does not count toward the retention of a token (rule S11).
-func (r *restoreRun) computeTokenShift(source rowstream.Header) order.Milliseconds {
+func (r *restoreRun) computeTokenShift(listed backupFile) order.Milliseconds {
 	if !r.job.Progress.ShiftsTokens {
 		return 0
 	}
-	stateMilliseconds := max(source.ClockMilliseconds, r.StartTime.UnixMilli(), r.Until.UnixMilli())
-	return order.Milliseconds(max(r.job.StartTime.UnixMilli()-stateMilliseconds, 0))
+	return order.Milliseconds(max(r.job.StartTime.UnixMilli()-r.getStateMilliseconds(listed), 0))
+}
+
+// getStateMilliseconds returns the Unix time of a file's state. It must follow checkFiles.
+func (b *storedBackup) getStateMilliseconds(listed backupFile) int64 {
+	if !b.IsSalvage {
+		return max(listed.ClockMilliseconds, b.StartTime.UnixMilli(), b.Until.UnixMilli())
+	}
+	// The StartTime of a salvage may be one node's wrong wall clock, whereas a horizon precedes the state that has it.
+	stateMilliseconds := max(listed.ClockMilliseconds, int64(b.latestHorizons[listed.FirstSlot]))
+	if listed.ClockMilliseconds == 0 || b.Version < datedSalvageVersion {
+		return max(stateMilliseconds, b.StartTime.UnixMilli())
+	}
+	return stateMilliseconds
 }
 
 // shiftClientToken adds shift to the times of a client's token or a horizon, and returns any other row unchanged.

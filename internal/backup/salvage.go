@@ -93,6 +93,10 @@ func attemptSalvage(ctx context.Context, c *cluster, options SalvageOptions, dir
 			return nil, err
 		}
 		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, cmp.Or(s.earlier.Until, s.earlier.StartTime).Format(time.RFC3339Nano))
+	} else if s.EarlierDirectory != "" {
+		if err := s.printComparison(ctx, c.Progress); err != nil { // The salvage needs no row of that backup.
+			fmt.Fprintf(c.Progress, "the backup of --fill-from cannot be compared with the survivors: %v\n", err)
+		}
 	}
 	if lines := s.listSplits(); len(lines) > 0 {
 		if fmt.Fprintln(c.Progress, strings.Join(lines, "\n")); !s.AcceptsSplits {
@@ -156,6 +160,9 @@ func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) err
 	listed := b.Files[slices.IndexFunc(b.Files, func(file backupFile) bool { return file.LastSlot >= slots.FirstSlot })]
 	header := listed.Header
 	header.FirstSlot, header.LastSlot = slots.FirstSlot, min(slots.LastSlot, listed.LastSlot)
+	if header.LegacyDelayMilliseconds == 0 { // computeDeadlineDelay needs the original reading.
+		header.ClockMilliseconds = b.getStateMilliseconds(listed)
+	}
 	writer := rowstream.NewWriter(output, header)
 	err := b.scanFile(listed, func(row rowformat.Row) error {
 		if slot := row.GetSlot(); slot < header.FirstSlot || slot > header.LastSlot {

@@ -121,6 +121,8 @@ func describeSurvivor(survivor admin.Survivor) string {
 	state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
 	if survivor.CompleteTime.IsZero() {
 		state = fmt.Sprintf("%s is complete up to an unknown time in epoch %d", survivor.Node, survivor.Position.Epoch)
+	} else if survivor.MayPrecedeStepBack {
+		state = fmt.Sprintf("%s is complete up to an unknown time (%s, but the wall clocks may have stepped back since)", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
 	}
 	if count := survivor.Extent.SuspendedCount; count > 0 {
 		state += fmt.Sprintf(" and has later writes too, but not %d that wait for another partition", count)

@@ -37,3 +37,26 @@ A later tester found two cases on real processes in which the time is wrong by t
 - The survivor caught up from a peer without serving, as in a bare majority with a rebooted site. It then has the peer's position but not its offset. Test: `nodesim.TestSalvageTimeFollowsCatchUpWithoutService`.
 
 **Later.** [Checkpoints that describe themselves](../design/checkpoint-summary.md) closed the open cases, and replaced the file `clock-offset`.
+
+## After an accepted step back
+
+**Found by** a model that tested the operator's tools. 05be01f4 has it too.
+
+**Symptom.** All clocks were repaired by 2 h back, and `accept-time` ran. The survivor was down, or was killed a second later. The salvage printed a time 2 h after a write that it lacked, and after the backup that had it.
+
+**Cause.** A checkpoint's time is a Unix time on the clocks of that moment, and so is a backup's. They have no order across a step.
+
+**Fix.** The salvage prints `an unknown time` if the survivor has evidence of a step back: its checkpoint's time is over 1 s in the future, or its wall clock is behind its holdover.
+If no slot is missing, `--fill-from` now compares that backup's positions with the survivors', which needs no clock.
+
+| Option, by reasoning | Gap |
+| --- | --- |
+| Store the offset with the time, and print it on the present clocks | A survivor that was down has no acceptance. A backup from before the step would also look later than a survivor that has more writes |
+| Put the offset in the manifest | The operator would have to convert both times, whereas positions are exact |
+
+**Cost.** A survivor without a majority whose own clock is behind prints its right time only as a doubtful one.
+
+**What remains.** Once the step has elapsed, the printed time is still too late if the survivor has rebooted, or has learned of the acceptance without a later checkpoint.
+In the first case its disk and clocks equal those of a shorter outage without a step, so no salvage can tell. The second needs the offset in the checkpoint, which was not built. `--fill-from` is right in both.
+
+**Tests.** In `nodesim`, `TestSalvagePrintsNoTimeFromBeforeAStepBack` and `TestSalvageOrdersBackupsAcrossAStep`. `TestSalvagePrintsNoTimeFromBeforeAStepBackThatElapsedBeforeAReboot` is expected to fail.

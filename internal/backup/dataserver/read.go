@@ -193,6 +193,13 @@ func (s *Server) streamRows(ctx context.Context, snapshot *statemachine.Snapshot
 	if now.Earliest != 0 {
 		header.ClockMilliseconds = time.Duration(now.Earliest.Add(unixOffset)).Milliseconds()
 	}
+	if read.Survivor != nil {
+		survivor, err := s.describeCheckpoint(read.Survivor.Partition, snapshot)
+		if err != nil {
+			return err
+		}
+		header.ClockMilliseconds = max(header.ClockMilliseconds, survivor.CompleteTime.UnixMilli())
+	}
 	writer := rowstream.NewWriter(output, header)
 	pacer := pacing.ScanPacer{Limiter: s.ScanLimiter, Speed: read.Speed, SendKeepAlive: writer.SendKeepAlive}
 	rebased := rowformat.RebaseDeadlines(snapshot, now)

@@ -108,6 +108,7 @@ func (s *Server) describeSurvivor(id placement.PartitionID, snapshot *statemachi
 		return survivor, err
 	}
 	survivor.ReplicaName = s.getReplicaName(id)
+	survivor.MayPrecedeStepBack = !survivor.CompleteTime.IsZero() && s.Monitor.MayHaveSteppedBack(order.Timestamp(survivor.CompleteTime.UnixNano()))
 	unixOffset := s.Monitor.ReadInterval().UnixOffset
 	survivor.Extent, err = replica.ReadSnapshotExtent(snapshot.ScanExchangeRows, survivor.Position, len(s.Views.GetCluster().Sites), func(payload []byte) {
 		earliest := command.DecodeEarliestTime(payload)

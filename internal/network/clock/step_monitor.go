@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
@@ -43,6 +44,18 @@ func (m *Monitor) GetMaxUnixOffset() time.Duration {
 
 func (s *stepState) getMaxUnixOffset() time.Duration {
 	return s.acceptance.UnixOffset + max(s.pendingStep, 0)
+}
+
+// MayHaveSteppedBack reports whether the wall clocks may have stepped back since they showed unixTime. A node without
+// a majority cannot tell a fault of its own clock from a step whose acceptance it has missed.
+func (m *Monitor) MayHaveSteppedBack(unixTime order.Timestamp) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	e, now := m.estimator, m.readAllClocks()
+	if report := e.reportStep(now); report.WallTime != 0 {
+		return report.PendingStep < 0 || unixTime.Sub(report.WallTime) > MaxFollowedStep
+	}
+	return e.compensation < 0 || unixTime.Sub(now.wall.Add(e.acceptance.UnixOffset)) > MaxFollowedStep
 }
 
 // MarkMember records that the node has an agreed membership, so that an acceptance keeps its cluster time (rule S4).
