@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.
@@ -49,6 +50,8 @@ type DataTarget struct {
 	Name    string `json:"name"`
 	// Bootstrap tells the cluster from every other. It is empty until the node has learned it.
 	Bootstrap string `json:"founding"`
+	// ClusterVersion is zero at a node of release 05be01f4, which has only the first.
+	ClusterVersion formats.Cluster `json:"cluster_version,omitempty"`
 	// If IsClockRunning, the true time is between Time and Time plus Uncertainty. Otherwise Time may be a wrong wall clock.
 	Time           time.Time     `json:"time"`
 	Uncertainty    time.Duration `json:"uncertainty_ns"`

@@ -56,7 +56,11 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 	}
 	d.createFile, d.usePart, d.bar = b.createFile, b.addFile, progress.StartBar(d.cluster.Progress, "backup", keyCount, "keys")
 	err := d.readSegments(ctx)
+	if err == nil { // The cluster version never falls, so that after the last row bounds them all.
+		_, err = d.cluster.fetchTarget(ctx)
+	}
 	if err == nil {
+		b.manifest.ClusterVersion = d.cluster.getClusterVersion()
 		err = b.writeManifest(fileSystem)
 	}
 	if d.bar.Finish(err); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -99,7 +100,7 @@ func (b *storedBackup) recordRelations(firstSlot uint16, r *rowRelations) {
 		b.incompleteCollections[firstSlot] = r.deficits
 	}
 	for counter := range r.counters {
-		if r.fractions[counter] && b.Version >= fractionBackupVersion { // Cluster version 1 would drop the refund.
+		if r.fractions[counter] && b.Version >= fractionBackupVersion && b.ClusterVersion != formats.FirstCluster { // Unlike the source, cluster version 1 would drop the refund.
 			b.clusterVersions[firstSlot] = max(b.clusterVersions[firstSlot], 2)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 const (
@@ -47,7 +48,9 @@ type cluster struct {
 	clockRequestTime, clockResponseTime time.Time
 	// failoverCount selects the current node among target.AdminAddresses.
 	failoverCount atomic.Int64
-	addressMutex  sync.Mutex // guards target.AdminAddresses
+	addressMutex  sync.Mutex // guards target.AdminAddresses and clusterVersion
+	// clusterVersion is the highest that fetchTarget has seen.
+	clusterVersion formats.Cluster
 }
 
 // connectCluster binds all later requests to the bootstrap of the node in options, or to that of the first
@@ -121,9 +124,24 @@ func (c *cluster) getCurrentClient() (client admin.Client, failoverCount int64) 
 	return client, failoverCount
 }
 
+// fetchTarget also raises clusterVersion.
+func (c *cluster) fetchTarget(ctx context.Context) (admin.DataTarget, error) {
+	target, err := queryCluster(ctx, c, admin.Client.GetDataTarget)
+	c.addressMutex.Lock()
+	defer c.addressMutex.Unlock()
+	c.clusterVersion = max(c.clusterVersion, target.ClusterVersion, formats.FirstCluster)
+	return target, err
+}
+
+func (c *cluster) getClusterVersion() formats.Cluster {
+	c.addressMutex.Lock()
+	defer c.addressMutex.Unlock()
+	return c.clusterVersion
+}
+
 // refreshAddresses replaces the nodes for a failover by the present members. The current node and that of the options stay.
 func (c *cluster) refreshAddresses(ctx context.Context) error {
-	target, err := queryCluster(ctx, c, admin.Client.GetDataTarget)
+	target, err := c.fetchTarget(ctx)
 	if err != nil {
 		return err
 	}

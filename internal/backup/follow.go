@@ -125,8 +125,10 @@ func (f *follower) closeLog() {
 	_ = f.log.Close() // The reported coverage has been synced.
 }
 
-// recordLength rewrites the manifest with the synced length. A rewrite at each sync would make a copy of the running backup count as truncated.
+// recordLength rewrites the manifest with the synced length and the cluster version.
+// A rewrite at each sync would make a copy of the running backup count as truncated.
 func (f *follower) recordLength(manifest *Manifest) error {
+	manifest.ClusterVersion = f.cluster.getClusterVersion()
 	b := &backup{directory: f.directory, manifest: *manifest}
 	b.manifest.ChangeByteCount = new(f.syncedByteCount)
 	return b.writeManifest(cmp.Or(f.cluster.directories, vfs.Default))
@@ -142,10 +144,12 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 			return cmp.Or(err, streamErr)
 		}
 		isFirst := manifest.Coverage.IsEmpty()
-		if manifest.Coverage, f.syncedByteCount = coverage, byteCount; isFirst {
+		if manifest.Coverage, f.syncedByteCount = coverage, byteCount; isFirst || manifest.ClusterVersion != f.cluster.getClusterVersion() {
 			if err := f.recordLength(manifest); err != nil {
 				return err
 			}
+		}
+		if isFirst {
 			onFollowing(manifest)
 		}
 		if time.Since(progressTime) >= followProgressInterval {
@@ -163,6 +167,9 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 	drainContext, cancel := context.WithTimeout(f.ctx, followDrainTimeout)
 	defer cancel()
 	err := f.cluster.readClock(drainContext)
+	if err == nil {
+		_, err = f.cluster.fetchTarget(drainContext)
+	}
 	stopTime := f.cluster.getLatestTime()
 	if referenceTime, isKnown := f.clock.getLatestTime(); isKnown {
 		stopTime = referenceTime.Add(f.cluster.target.Uncertainty)

@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/cut"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 const (
@@ -35,6 +36,8 @@ type Manifest struct {
 	Cluster string `json:"cluster"`
 	// Bootstrap is the admin.DataTarget.Bootstrap of the source. A manifest of version 4 lacks it.
 	Bootstrap string `json:"bootstrap,omitempty"`
+	// ClusterVersion is that of the source at the end of the backup, or zero if that is unknown, as in a manifest of version 4.
+	ClusterVersion formats.Cluster `json:"cluster_version,omitempty"`
 	// StartTime precedes every snapshot of the backup. In a salvage it may be a wrong wall clock.
 	StartTime time.Time `json:"start_time"`
 	// Cut is the state that the files hold. It is nil in a salvage, and in the backups of releases up to 482090b.
@@ -83,7 +86,7 @@ func (m Manifest) computeChecksum() (string, error) {
 
 // computeID identifies the backup while its change log grows.
 func (m Manifest) computeID() (string, error) {
-	m.ChangeByteCount = nil
+	m.ChangeByteCount, m.ClusterVersion = nil, 0
 	return m.computeChecksum()
 }
 

@@ -17,3 +17,7 @@ A client that overwrites a counter with a text still gets no refund while the te
 **By a restore.** A model that tested the operator's tools restored a backup of cluster version 2 under cluster version 1, and a wallet of 10.5 lost its refund. The restore compared only the rows' formats.
 It now refuses, before it writes, a backup in which a refund names a fraction, until the cluster is finalized. A backup of 05be01f4 or earlier is restored as before, since its source dropped that refund too.
 The test is `nodesim.TestRestoreRefusesRefundToFractionUnderClusterVersion1`.
+
+That refusal took the tool's version for the source's. A model that tested the operator's tools backed up a cluster of 05be01f4 with the new binary, as after a rollback, and no cluster at version 1 accepted the backup.
+The manifest now has the source's cluster version, which is read after the last row, and a backup of version 1 is not refused. A following backup raises it within about a second of a finalization.
+The test is `nodesim.TestBackupOfClusterVersion1WithRefundToFractionIsRestoredThere`.

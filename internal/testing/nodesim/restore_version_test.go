@@ -3,8 +3,11 @@
 package nodesim
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/backup"
 	"github.com/vurelia/onetrip/internal/platform/formats"
@@ -17,11 +20,59 @@ func TestRestoreRefusesLaterClusterVersionBeforeItWrites(t *testing.T) {
 	})
 }
 
+func (p procedure) writeRefundToFraction(m *Machine) {
+	p.waitForReply(m, "OK", "SET", "{w}wallet", "10.5")
+	p.waitForReply(m, "OK", "SET", "{w}hold", 1, "EX", 3600)
+	p.waitForReply(m, "OK", "ONEXPIRE", "{w}hold", "{w}wallet", 3)
+}
+
 func TestRestoreRefusesRefundToFractionUnderClusterVersion1(t *testing.T) {
-	requireRestoreRefusal(t, func(p procedure, m *Machine) {
-		p.waitForReply(m, "OK", "SET", "{w}wallet", "10.5")
-		p.waitForReply(m, "OK", "SET", "{w}hold", 1, "EX", 3600)
-		p.waitForReply(m, "OK", "ONEXPIRE", "{w}hold", "{w}wallet", 3)
+	requireRestoreRefusal(t, procedure.writeRefundToFraction)
+}
+
+func TestBackupOfClusterVersion1WithRefundToFractionIsRestoredThere(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		m, directory := p.Sites[0][0], t.TempDir()
+		p.bootstrapWithVersion(formats.FirstCluster)
+		p.writeRefundToFraction(m)
+		_, err := backup.CreateBackup(t.Context(), getBackupOptions(m), directory)
+		testutil.RequireNoError(t, err)
+		p.restoreIntoEmptiedCluster(directory, nil)
+		p.waitForReply(m, "10.5", "GET", "{w}wallet")
+	})
+}
+
+// The source would apply the refund, so a restore at cluster version 1 must be refused even if the command is then killed.
+func TestFollowingBackupRecordsAFinalization(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		m, directory := p.Sites[0][0], t.TempDir()
+		p.bootstrapWithVersion(formats.FirstCluster)
+		for _, upgraded := range p.ListMachines() {
+			upgraded.Kill()
+			upgraded.ClusterVersions = buildRange(formats.MaxCluster)
+			p.startAndSettle(upgraded)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		var follower errgroup.Group
+		follower.Go(func() error {
+			_, err := backup.FollowBackup(ctx, getBackupOptions(m), directory, func(*backup.Manifest) {})
+			return err
+		})
+		requireVersion := func(expected formats.Cluster) {
+			time.Sleep(2 * settlingDuration)
+			manifest, err := backup.CheckBackup(t.Context(), directory, t.Output())
+			if testutil.RequireNoError(t, err); manifest.ClusterVersion != expected {
+				t.Errorf("the manifest has the cluster version %d; expected %d", manifest.ClusterVersion, expected)
+			}
+		}
+		requireVersion(formats.FirstCluster)
+		p.waitForSuccess(func(ctx context.Context) error {
+			_, err := m.GetAdminClient().FinalizeUpgrade(ctx)
+			return err
+		})
+		requireVersion(formats.MaxCluster)
+		cancel()
+		testutil.RequireNoError(t, follower.Wait())
 	})
 }
 
