@@ -37,6 +37,6 @@ Each of its commands has its keys extracted and hashed once more. None of that w
 23 to 30 of 30 pipelines were reordered. The name of that connection, `ioredis-cluster(refresher)`, now counts as a handshake. Another name does not, since a program may name only the connections of its commands.
 
 **What remains.** A client with a handshake keeps several masters if it has them from before the finalization, from its configuration, or from another connection that sent none.
-node-redis with RESP2 and `disableClientInfo` only in `rootNodes` reordered 29 of 30 pipelines.
+node-redis with RESP2 and `disableClientInfo` only in `rootNodes` reordered 29 of 30 pipelines. That case of `TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress` is expected to fail.
 
 **Tests.** `clients.TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName`, `server.TestOnlyClientWithoutHandshakeIsShownSeveralMasters` and `TestClientWithSeveralMastersIsRefusedCommandsOnSeveralSlots`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -14,6 +15,15 @@ func TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress(t *testing.T) {
 	for _, library := range []string{"node-redis-cluster", "glide-cluster", "unnamed-ioredis-cluster"} {
 		t.Run(library, func(t *testing.T) { requireNoOutput(t, runNodeScript(t, "cart_order.js", library, seed.ShardAddress)) })
 	}
+	t.Run("only the topology connection has no handshake", func(t *testing.T) {
+		output := runNodeScript(t, "cart_order.js", "unnamed-root-node-redis-cluster", seed.ShardAddress)
+		knownissue.ExpectIntermittentFailure(t, func() error {
+			if output != "" {
+				return fmt.Errorf("the program printed %q, expected no output", output)
+			}
+			return nil
+		})
+	})
 }
 
 func TestPipelineKeepsOrderOfCartAndLaterWriteWithoutLibraryName(t *testing.T) {

@@ -1,4 +1,5 @@
-// Usage: node cart_order.js node-redis-cluster|glide-cluster|unnamed-ioredis-cluster HOST PORT. Pipelines a transaction on two slots and a later write of its second key.
+// Usage: node cart_order.js node-redis-cluster|glide-cluster|unnamed-ioredis-cluster|unnamed-root-node-redis-cluster HOST PORT.
+// Pipelines a transaction on two slots and a later write of its second key.
 // Prints the number of pipelines whose earlier write took effect last, if there is any.
 import { ClusterBatch, GlideClusterClient, Logger } from "@valkey/valkey-glide";
 import { Cluster } from "ioredis";
@@ -20,9 +21,10 @@ async function runWithGlide() {
   return client.mget(seats);
 }
 
-/** @type {() => Promise<unknown[]>} */
-async function runWithNodeRedis() {
-  const client = await createCluster({ rootNodes: [{ url: `redis://${host}:${port}` }] }).connect();
+/** @type {(isRootUnnamed: boolean) => Promise<unknown[]>} */
+async function runWithNodeRedis(isRootUnnamed) {
+  const rootNodes = [{ url: `redis://${host}:${port}`, disableClientInfo: isRootUnnamed }];
+  const client = await createCluster(isRootUnnamed ? { rootNodes, RESP: 2 } : { rootNodes }).connect();
   await Promise.all(calls.map(({ keys, args }) => client.fCall("onetrip_exec", { keys, arguments: args })));
   return Promise.all(seats.map((key) => client.get(key)));
 }
@@ -35,7 +37,12 @@ async function runWithUnnamedIoredis() {
 }
 
 /** @type {Record<string, () => Promise<unknown[]>>} */
-const runners = { "glide-cluster": runWithGlide, "node-redis-cluster": runWithNodeRedis, "unnamed-ioredis-cluster": runWithUnnamedIoredis };
+const runners = {
+  "glide-cluster": runWithGlide,
+  "node-redis-cluster": () => runWithNodeRedis(false),
+  "unnamed-ioredis-cluster": runWithUnnamedIoredis,
+  "unnamed-root-node-redis-cluster": () => runWithNodeRedis(true),
+};
 const values = await runners[library]();
 const reorderedCount = values.filter((value) => value !== "sold").length;
 if (reorderedCount > 0) console.log(`${reorderedCount} of ${seats.length} seats are not sold`);
