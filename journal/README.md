@@ -245,6 +245,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Promised bounds that the code exceeds](bugs/bounds-that-the-code-exceeds.md)
 - [A log write without direct I/O blocks the fibers](bugs/buffered-log-write-blocks-fibers.md)
 - [A bulk load made the slowest site refuse all of its commands](bugs/bulk-load-starves-slowest-site.md)
+- [BullMQ records successful jobs as failed after a brief refusal](bugs/bullmq-fails-successful-job-after-refusal.md)
 - [A burst of scripts that had become long stalled a partition](bugs/burst-of-long-scripts-stalls-partition.md)
 - [Scripts of a long burst shared results of TIME](bugs/burst-of-scripts-shares-time.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
@@ -336,6 +337,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`/healthz` was silent while a node opened its data](bugs/healthz-silent-during-start.md)
 - [A hold lasted two round trips too long, or took two to commit](bugs/hold-lasts-two-round-trips-too-long.md)
 - [Two clock faults that still end holds early](bugs/holds-end-early-after-clock-faults.md)
+- [One hung disk gives carts at its site `-NOQUORUM`](bugs/hung-disk-gives-carts-noquorum.md)
 - [A hung disk stalled an import for 38 s](bugs/hung-disk-stalls-transfer.md)
 - [A node whose disk hung could not be replaced](bugs/hung-node-cannot-be-replaced.md)
 - [An idle cluster answered `-OVERLOADED` after a fault](bugs/idle-cluster-answers-overloaded.md)
@@ -439,6 +441,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [One paused partner node gives carts at its site `-NOQUORUM`](bugs/paused-partner-node-gives-noquorum.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
+- [With phpredis's key prefix, a false `CHECK` passes](bugs/phpredis-prefix-disables-check.md)
+- [phpredis reads a refusal as a missing key](bugs/phpredis-reads-refusal-as-missing-key.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
 - [A pipelined `EXEC` runs behind a failed `WATCH`](bugs/pipelined-exec-ignores-failed-watch.md)
 - [Pipelined transactions that only publish are refused](bugs/pipelined-publications-are-refused.md)
@@ -503,11 +507,13 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`safe-to-stop` approved a needed voter](bugs/safe-to-stop-approves-needed-voter.md)
 - [`safe-to-stop --wait` did not wait for a reconfiguration](bugs/safe-to-stop-ignores-reconfiguration.md)
 - [`safe-to-stop` overstated the margin with cut links](bugs/safe-to-stop-overstates-margin.md)
+- [After a salvage at a wrong clock, RESOLVE settled no token](bugs/salvage-at-wrong-clock-makes-resolve-forget.md)
 - [A salvage failed while slots moved](bugs/salvage-fails-while-slots-move.md)
 - [A salvage could not read the store of a node that was being replaced](bugs/salvage-ignores-moving-replica.md)
 - [A salvage ignores an intact store whose log is damaged](bugs/salvage-ignores-store-without-log.md)
 - [A salvage lacks the write that caused a halt](bugs/salvage-lacks-last-answered-write.md)
 - [A salvage lost acknowledged writes, and split transactions](bugs/salvage-loses-and-splits-transactions.md)
+- [A salvage of a healthy cluster missed moving slots](bugs/salvage-misses-moving-slots.md)
 - [A salvage still passed two kinds of partial restore](bugs/salvage-misses-unfinished-restore.md)
 - [A salvage passed a half-restored cluster as complete](bugs/salvage-of-unfinished-restore.md)
 - [A salvage printed a time that was wrong by an hour](bugs/salvage-prints-wrong-time.md)
@@ -604,6 +610,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Severe CPU overload gives `-UNKNOWN`, and then no commits](bugs/unknown-writes-under-cpu-overload.md)
 - [A parent directory with the mode 0711 stopped a node](bugs/unreadable-parent-stops-node.md)
 - [An unrefuted clock, an isolated site or a frozen peer could end holds early](bugs/unrefuted-clock-ends-holds.md)
+- [A script on an unrelated key gets the `MGET`s of its pipeline refused](bugs/unrelated-script-refuses-pipelined-mgets.md)
 - [After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`](bugs/upgrade-breaks-cluster-client-scan.md)
 - [A transfer that was interrupted before an upgrade never finished](bugs/upgrade-breaks-unfinished-transfer.md)
 - [An upgrade makes a cluster with an abandoned restore unreadable](bugs/upgrade-locks-abandoned-restore.md)

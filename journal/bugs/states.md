@@ -8,7 +8,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | L1 | Fixed | [writes-overtake-copied-pages](writes-overtake-copied-pages.md) |  |
 | L2 | Partly | [unknown-write-follows-later-commands](unknown-write-follows-later-commands.md), [unknown-write-follows-earlier-epoch](unknown-write-follows-earlier-epoch.md) | A later write whose protocol clock is behind |
 | L3 | Partly | [old-data-directory-counts-as-verified](old-data-directory-counts-as-verified.md) | If 05be01f4 runs on both directories |
-| L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A power loss before the sync of a transaction that the lost partition has acknowledged, and cluster version 1 |
+| L4 | Partly † | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) | A crash of the intact partition before its sync that the client's node outlives, and cluster version 1 |
 | L5 | Fixed † | [reboot-with-wrong-clocks-repeats-token](reboot-with-wrong-clocks-repeats-token.md), [reboot-with-wrong-clocks-shortens-token-ex](reboot-with-wrong-clocks-shortens-token-ex.md) |  |
 | L6 | Partly | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md), [libraries-reorder-or-unguard-bare-commands](libraries-reorder-or-unguard-bare-commands.md) | Both scripts pass. A resend at another node, or without a token. Two prototypes and two variants of replicated marks failed or cost too much |
 | L7 | Fixed | [closed-waiter-pops-member](closed-waiter-pops-member.md) |  |
@@ -17,7 +17,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | L10 | Fixed † | [lexical-range-selects-wrong-members](lexical-range-selects-wrong-members.md) |  |
 | L11 | Fixed † | [refund-is-dropped](refund-is-dropped.md) |  |
 | L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists |
-| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a freeze during a cut, cluster version 1, and `restore --until` |
+| L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a freeze during a repeated cut, and cluster version 1 |
 | C1 | Fixed † | [long-key-deadline-halts-replicas](long-key-deadline-halts-replicas.md) | The runbook was not tried on a replica that had halted |
 | C2 | Fixed | [divided-read-crashes-router](divided-read-crashes-router.md) |  |
 | C3 | Fixed † | [uncharged-work-stalls-partition](uncharged-work-stalls-partition.md), [wide-blocking-read-stalls-replica](wide-blocking-read-stalls-replica.md), [subscriber-patterns-stall-publishers](subscriber-patterns-stall-publishers.md) |  |
@@ -139,7 +139,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | The first transaction after a wrong boot ends a partner's holds | Fixed, in part by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | `RENAME` into a partition with a later time ended its key | Fixed by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | `KEYS` omits holds while partitions disagree | Fixed, in part by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
-| A malformed page restarts its node indefinitely | Partly: not if every replica has it | [malformed-page-restarts-node](malformed-page-restarts-node.md) |
+| A malformed page restarts its node indefinitely | Fixed; without an intact copy the partition needs a salvage | [malformed-page-restarts-node](malformed-page-restarts-node.md) |
 | A resumed import adopted freed pages | Fixed †; its later pages can stay unfreed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | A restore before the finalization dropped a refund to a fraction | Fixed by a refusal | [refund-is-dropped](refund-is-dropped.md) |
 | A tie of digests named the intact site | Fixed | [digest-tie-names-intact-site](digest-tie-names-intact-site.md) |
@@ -159,7 +159,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a restart after a step to a partner's clock refused transactions | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
 | A joining node applies the limits of cluster version 1 | Fixed | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
 | A paused partner node gives a false `-NOQUORUM` | Fixed, unless a later command on its keys may take effect | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
-| A follower covers no time under wrong clocks | Open | [follower-covers-no-time-under-wrong-clocks](follower-covers-no-time-under-wrong-clocks.md) |
+| A follower covers no time under wrong clocks | Fixed † | [follower-covers-no-time-under-wrong-clocks](follower-covers-no-time-under-wrong-clocks.md) |
 | A hung disk gives carts `-NOQUORUM` | Fixed | [hung-disk-gives-carts-noquorum](hung-disk-gives-carts-noquorum.md) |
 | Regression: a hung disk gives committed writes `-UNKNOWN` | Open; the fix stays, since the old bug lost writes | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
 | Regression: `MGET` showed half of an expired cart after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
@@ -167,3 +167,5 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: an export omitted live keys during a pending step | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | An import dropped an unbound refund after `accept-time` | Fixed † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | A distant site refuses commands 2 s after pauses | Open | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
+| A salvage missed moving slots | Fixed | [salvage-misses-moving-slots](salvage-misses-moving-slots.md) |
+| Regression: a backup of cluster version 1 needed version 2 | Fixed | [refund-is-dropped](refund-is-dropped.md) |
