@@ -8,7 +8,8 @@ Script `bullmq_fails_successful_job_after_refusal`. **Found** by a model that te
 
 **Fix.** BullMQ also treats an error as a connection error if its message contains `ECONNREFUSED`. A node recognizes the script `moveToFinished` by its 14 keys, and appends that word to its
 `-NOQUORUM`, `-OVERLOADED` or `-UNKNOWN` (`server/refusal_format.go`). The codes are unchanged. A retry after `-UNKNOWN` repeats nothing, since the script needs the job's lock, which its first run deletes.
-The script above then had no failed job: 97 were completed at its end, and 3 were still active.
+Three runs of the script above then had no failed job. One had 3 active jobs at its end after 33 s. Of two longer ones, one completed all jobs within 60 s, and one had 2 active jobs after 100 s.
+Their locks had probably expired, but that was not checked.
 
 Closing the connection instead was not built. ioredis would resend every unanswered command of that connection, including later ones that had run.
 
