@@ -20,3 +20,12 @@ The first version of the fix refused some held commands with "the command's hash
 `TestRefusalsAfterLostPiecesNameTheirCause` draws pipelines and failures, and failed on that.
 
 **Not covered.** A node in the middle of a fallback route does not know a piece's transaction. By reading, it can still give this refusal if its link to the piece's replica fails and returns within 3 s. That was not seen.
+
+## A piece that times out
+
+A model that tested the core saw the refusal once more at 78ab621e, for an `MGET` on nine starved sites. That run was not traced, but a router test shows this way to it.
+A replica answers one piece with `-UNKNOWN`, which blocks its keys for every command that the router has by then. The other piece then gives the transaction a result or a refusal, and the block stays.
+An `MGET` is the likely victim, since its parts start only after its watches. The refusal has no effect, and only names the wrong cause.
+
+It is open. Lifting the block at the outcome would leave the commands that start between the two replies. Those need the hold of a lost piece, which would then also run in every overload of transactions.
+Neither was built. Expected to fail: `router.TestReadBehindUnknownPieceRunsOnceTheTransactionIsAnswered`.

@@ -15,15 +15,24 @@ The lead counts at most 200 ms of jitter and 20 ms of stalls. All of 60 seeds th
 
 Under a delegate, a piece that meets a longer delay takes another round.
 
+## At a distant site
+
+Under `leaderless` and `fixed-quorum`, a site over 200 ms away gave `-OVERLOADED` to transactions and `MGET`s that were sent over 2 s after the faults. They were in pipelines of up to 48 commands on four hot slots.
+Seeds 56, 6248 and 6592 of the mixed load showed it, of eight with such a mix. Seed 6592 also had one before its first fault, so the pauses only supplied a burst.
+
+**Cause.** A key's window of pieces shrinks from 512 to 32 while its queue is 100 ms behind, and that was measured from the frontier. Under early votes, the frontier covers a site's own piece after one delay, and its decision takes two.
+In a trace at that site, the frontier was 160 ms old and the decided position 315 ms, and no pending piece was older than that. So a key whose pieces executed as soon as they were decided always counted as backlogged.
+
+**Fix.** The window uses `hasKeyBacklog`, like the other limits, which measures from the decided position.
+
+**Cost.** Under early votes, a real backlog shrinks the window up to a one-way delay later. Other commands are not affected.
+
 ## What remains
 
 Under `auto`, with slow processors at one site between the pauses, 1 of 56 seeds still gave one connection three `-OVERLOADED` for commands that it sent 2.4 s after the faults. No lead was long there.
 The protocol clocks of that site's two nodes differed by about 100 ms, and its transactions on hot keys took up to 39 rounds of offers. I did not trace why. `TestServiceResumesAfterPausesAndSlowProcessors` is expected to fail in some seeds.
 
-It also shows without slow processors if one site is over 300 ms away. In seed 56 of the mixed load, under `leaderless`, that site gave `-OVERLOADED` to four commands that were sent 2.1 s after the faults.
-They were in pipelines of up to 48 commands on four hot slots, and the site had rejoined its partition's epoch 0.7 s after the faults. The same seed without faults had no error. I did not trace or try to fix it.
-That was 1 of 24 such seeds, and later commits changed its schedule. `TestServiceResumesAfterPausesWithADistantSite` is expected to fail in some seeds.
-
 ## Tests
 
 `TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.
+`sim.TestUndecidedPiecesAreNoBacklogOfTheirKey` had 62 refusals in 200 transactions without any fault, and has none.
