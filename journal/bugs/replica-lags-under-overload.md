@@ -28,3 +28,24 @@ The first version ended the reserve whenever the saturated replica was briefly s
 **Cost.** During the catch-up the cluster answered about 300 writes a second instead of 1,150. Without overload nothing changes.
 
 **Tests.** `nodesim.TestPausedSiteCatchesUpUnderOverload` and `partition.TestCapacityIsReservedOnlyWhileShedding`.
+
+## Regression: the returning replica became a learner
+
+**Found** by a model that ran six seeds of `TestPausedSiteCatchesUpUnderOverload`, of which three failed. The site voted 14 to 20 s after the pause, instead of 10 s.
+
+**Cause.** In seed 1 the vote came 9.6 s after the pause before e8db037b, and 13.5 s with it. c0b32737, which runs a learner after congested connections, changed nothing alone.
+Since e8db037b a non-voter that stalls and loses ground for four windows [becomes a learner](slow-replica-refuses-healthy-sites.md). Under overload a returning replica does both for its first seconds.
+It became a learner in all six seeds, and a learner yields the processor to its node's clients. The other sites kept their reserve meanwhile.
+
+**Fix.** The replica applies to itself the rule by which its peers reserve capacity: after an absence of over 2 s it is returning for three times as long, up to a minute, or until it votes. Its stalls then do not make it a learner.
+Its lag counts as an absence if it rose by over 2 s within one window (a pause or a restart), while it has no majority and does not stall, or while it needs a snapshot.
+It votes 9.3 to 10.1 s after the pause in seeds 1 to 6, against 9.4 to 10.0 s at 05be01f4. The test allows about 17 s.
+
+**Failed attempts.** Both made `TestStarvedReplicaThatHasLostItsVoteBecomesLearner` fail.
+
+- Taking the lag at the first window in which a peer is ahead. A starved replica reads its peers' headers late, and is 2.4 to 2.9 s behind by then.
+- Taking the time without a majority. A starved replica has none for seconds. That time also missed the pause, for a reason that was not examined.
+
+**Cost.** A replica that is starved directly after an absence becomes a learner up to a minute later. It does not vote meanwhile, so this affects only its own node's clients.
+
+**Test.** `replica.TestStallingReplicaBecomesLearnerOnlyAfterItsReturnDuration`. No node simulation covers a restart or a disconnection under this overload.

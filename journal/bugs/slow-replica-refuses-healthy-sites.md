@@ -13,7 +13,7 @@ Row T1: the coverage check of `test/promises -long` failed. A starved replica lo
 So it kept its priority over its node's clients, and had no backoff before its next vote.
 
 Its stalls now count in each window in which the age of its stable position did not fall, unless it waits for a snapshot. A replica that gains on its backlog stays exempt.
-The cost: one that stalls and loses ground for 2 s after a restart votes at least 2 s later.
+So does one that [returns after an absence](replica-lags-under-overload.md#regression-the-returning-replica-became-a-learner), which this change at first delayed under overload.
 
 `nodesim.TestStarvedReplicaThatHasLostItsVoteBecomesLearner` failed without the fix. So did `-rounds starved-overload -long -seed 21` on four cores, which now passes, as does seed 31.
 

@@ -19,7 +19,7 @@ type connectivity struct {
 	hasLossyLink                bool              // from a site of heard; see retransmissionDetector
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 	lastConnectedAt             [knowledge.MaxSites]time.Duration
-	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState
+	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState and isReturning
 }
 
 func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) connectivity {
@@ -32,8 +32,8 @@ func (c *connectivity) setSites(heard, connected knowledge.SiteSet, now time.Dur
 		failInvariant("connected sites %b must include site %d, and be among the heard sites %b", connected, c.site, heard)
 	}
 	for site := range connected.All() {
-		if absence := now - c.lastConnectedAt[site]; !c.connected.Has(site) && absence > minReturnAbsence {
-			c.returnDeadlines[site] = max(c.returnDeadlines[site], now+min(returnFactor*absence, flapWindow))
+		if !c.connected.Has(site) {
+			c.recordAbsence(site, now-c.lastConnectedAt[site], now)
 		}
 		c.lastConnectedAt[site] = now
 	}

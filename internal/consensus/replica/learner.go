@@ -111,9 +111,10 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
 	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
 	// A backlog explains the queues of its links, and the stalls of a replica that gains on it or waits for a snapshot.
-	// A starved replica often loses its vote within the first window, and then falls further behind.
+	// A starved replica often loses its vote within the first window, and then falls further behind. So does a returning one
+	// under overload, until its peers' reserve takes effect. As a learner it would leave that reserve to its node's clients.
 	if r.isCatchingUp() && r.learner.lag.aheadSites != 0 {
-		return isStalling && !r.learner.lag.isGaining && !r.isBelowTruncationPosition(), false
+		return isStalling && !r.isReturning() && !r.learner.lag.isGaining && !r.isBelowTruncationPosition(), false
 	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })

@@ -10,6 +10,29 @@ import (
 // One that is still no voter then is slow by itself, and must not throttle the others.
 const minReturnAbsence, returnFactor = 2 * time.Second, 3
 
+func (c *connectivity) recordAbsence(site knowledge.Site, absence, now time.Duration) {
+	if absence > minReturnAbsence {
+		c.returnDeadlines[site] = max(c.returnDeadlines[site], now+returnFactor*min(absence, flapWindow/returnFactor))
+	}
+}
+
+// isReturning reports whether this replica itself is back after a pause, a disconnection from a majority, a restart or a snapshot.
+func (r *Replica) isReturning() bool { return r.now.Monotonic < r.links.returnDeadlines[r.site] }
+
+// updateReturnDeadline follows lagMeter.recordWindow, before which the stable position's age was previousLag. The lag counts
+// as an absence only if stalls do not explain it: a starved replica also loses its majority, and is soon seconds behind.
+func (r *Replica) updateReturnDeadline(previousLag time.Duration) {
+	lag := r.learner.lag.stableAge
+	wasPausedOrStopped := previousLag <= minReturnAbsence && lag-previousLag > minReturnAbsence
+	isDisconnected := !r.links.hasQuorum() && r.stallMeter.GetStalls().Mean <= minSlowDelay
+	switch {
+	case lag <= minReturnAbsence && r.isLatestVoter():
+		r.links.returnDeadlines[r.site] = 0
+	case wasPausedOrStopped || isDisconnected || r.isBelowTruncationPosition():
+		r.links.recordAbsence(r.site, lag, r.now.Monotonic)
+	}
+}
+
 // maxInputDelay bounds the time for which a replica's own backlog explains a disconnection. The link may be cut instead.
 const maxInputDelay = 10 * time.Second
 

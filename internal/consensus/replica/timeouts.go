@@ -37,7 +37,9 @@ func (r *Replica) buildDelayReport() peerdelay.Report {
 func (r *Replica) recordFlush() {
 	if r.stallMeter.RecordFlush(r.now.Monotonic, r.GetDeadline(), r.getMaxSilence(), r.hasBacklogAlone()) {
 		r.updateShortcuts()
+		previousLag := r.learner.lag.stableAge
 		r.learner.lag.recordWindow(r.site, r.positions.stable, r.peers, r.now.Timestamp)
+		r.updateReturnDeadline(previousLag)
 		isSlow, isNeeded := r.compareWithVoters()
 		r.learner.recordWindow(r.now.Monotonic, isSlow, isNeeded, r.getReturnRank())
 	}
