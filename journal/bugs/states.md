@@ -169,3 +169,10 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A distant site refuses commands 2 s after pauses | Open | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
 | A salvage missed moving slots | Fixed | [salvage-misses-moving-slots](salvage-misses-moving-slots.md) |
 | Regression: a backup of cluster version 1 needed version 2 | Fixed | [refund-is-dropped](refund-is-dropped.md) |
+| phpredis reads a refusal as a missing key | Open; a fix was undone | [phpredis-reads-refusal-as-missing-key](phpredis-reads-refusal-as-missing-key.md) |
+| phpredis's prefix disables a `CHECK` | Partly: no node can detect it in `FCALL` | [phpredis-prefix-disables-check](phpredis-prefix-disables-check.md) |
+| BullMQ fails a successful job after a refusal | Fixed | [bullmq-fails-successful-job-after-refusal](bullmq-fails-successful-job-after-refusal.md) |
+| An unrelated script refuses pipelined `MGET`s | Fixed | [unrelated-script-refuses-pipelined-mgets](unrelated-script-refuses-pipelined-mgets.md) |
+| Regression: a salvage at a wrong clock made `RESOLVE` forget | Fixed | [salvage-at-wrong-clock-makes-resolve-forget](salvage-at-wrong-clock-makes-resolve-forget.md) |
+| A salvage's time ignores an accepted step back | Partly: not once as much time has passed | [salvage-prints-wrong-time](salvage-prints-wrong-time.md) |
+| Regression: a paused site caught up late under overload | Fixed | [replica-lags-under-overload](replica-lags-under-overload.md) |

@@ -68,12 +68,9 @@ func TestPhpredisThrowsForARefusal(t *testing.T) {
 	testutil.WaitUntil(t, "the site refuses writes", func() bool {
 		return redis.HasErrorPrefix(client.Incr(t.Context(), "{seat}probe").Err(), "NOQUORUM")
 	})
-	t.Run("Redis", func(t *testing.T) {
-		testutil.RequireNoError(t, parsePrintedError(runPHPScript(t, "refusal.php", "Redis", node.ClientAddress)))
-	})
-	t.Run("RedisCluster", func(t *testing.T) {
-		expectPrintedError(t, runPHPScript(t, "refusal.php", "RedisCluster", node.ClientAddress))
-	})
+	for _, class := range []string{"Redis", "RedisCluster"} {
+		t.Run(class, func(t *testing.T) { expectPrintedError(t, runPHPScript(t, "refusal.php", class, node.ClientAddress)) })
+	}
 }
 
 func TestPhpredisWithAPrefixCannotHoldASoldSeat(t *testing.T) {

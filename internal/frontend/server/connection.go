@@ -209,7 +209,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	spec, err := command.FindSpec(arguments)
 	c.beginCall(spec, arguments)
 	if c.refusalFormat = refusalFormatPlain; err == nil {
-		c.refusalFormat, err = c.selectRefusalFormat(spec, arguments), c.authorizeCommand(spec, arguments)
+		c.refusalFormat, err = selectRefusalFormat(spec, arguments), c.authorizeCommand(spec, arguments)
 	}
 	if err == nil {
 		err = c.checkLibrary(spec)

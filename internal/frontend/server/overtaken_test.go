@@ -48,13 +48,13 @@ func TestResentWriteThatWasOvertakenIsRefused(t *testing.T) {
 	for name, formatWrite := range tokenWriteFormats {
 		t.Run(name, func(t *testing.T) {
 			server := startRefusingServer(t, 1)
-			first := server.connectNamedClient()
+			first := server.connectClient()
 			first.runScript(slices.Concat(formatWrite("held", "NOQUORUM no majority..."), formatWrite("sold", "...OK..."))...)
 			server.closeClient(first)
-			second := server.connectNamedClient()
+			second := server.connectClient()
 			second.runScript(slices.Concat(formatWrite("held", "NOQUORUM ...overtaken..."), formatWrite("sold", "...OK..."), []string{"GET seat => sold"})...)
 			server.closeClient(second)
-			server.connectNamedClient().runScript(formatWrite("held", "...OK...")...)
+			server.connectClient().runScript(formatWrite("held", "...OK...")...)
 		})
 	}
 }
@@ -65,12 +65,12 @@ func TestRetryOfRefusedWriteRunsUnlessItsConnectionWasLostAfterALaterWrite(t *te
 		isClosed     bool
 	}{{1, false}, {2, true}} {
 		server := startRefusingServer(t, test.refusalCount)
-		first := server.connectNamedClient()
+		first := server.connectClient()
 		first.runScript("ONCE held SET seat held => NOQUORUM ...", "ONCE sold SET seat sold => ...")
 		if test.isClosed {
 			server.closeClient(first)
 		}
-		server.connectNamedClient().runScript("ONCE held SET seat held => OK")
+		server.connectClient().runScript("ONCE held SET seat held => OK")
 	}
 }
 

@@ -16,7 +16,7 @@ func TestErrorOfScriptCountsAsNoRefusal(t *testing.T) {
 		code := RefusalCodes[index]
 		for _, reply := range [][]byte{[]byte("-" + code + " seat\r\n"), bytes.Clone(refusal.Data), refusal.Data} {
 			replies <- reply
-			server.connectNamedClient().runScript("EVAL_RO return 1 seat => " + code + "...")
+			server.connectClient().runScript("EVAL_RO return 1 seat => " + code + "...")
 		}
 		if count := server.Refusals[index].Load(); count != 1 {
 			t.Errorf("%d replies count as %s, expected only the router's", count, code)

@@ -34,9 +34,11 @@ type stepwiseExec struct {
 }
 
 // trackStepwiseExec precedes the request of an EXEC, which startRequest then links to c.lastExec.
+// phpredis sends commandName in upper case.
 func (c *connection) trackStepwiseExec(commandName []byte) {
 	if c.deferred.isEmpty() && c.transaction.isOpen {
-		c.lastExec = &stepwiseExec{commandCount: c.transaction.commandCount, mayAwaitElements: c.mayBePhpredis(commandName)}
+		isUnidentified := c.identity.libraryName == "" && c.identity.protocol == resp.RESP2 && string(commandName) == "EXEC"
+		c.lastExec = &stepwiseExec{commandCount: c.transaction.commandCount, mayAwaitElements: isUnidentified && !c.handlesExecErrors}
 	}
 }
 

@@ -36,7 +36,7 @@ func (unknownBackend) ShouldRefuse(uint64, uint16) bool { return false }
 func TestUnknownWriteBlocksItsKeyUntilTheInputIsEmpty(t *testing.T) {
 	backend := make(unknownBackend, 2)
 	server := startServerWithBackend(t, backend)
-	client := server.connectNamedClient()
+	client := server.connectClient()
 	answerWhenIdle := func(operationCount int) {
 		var answers []func()
 		for range operationCount {

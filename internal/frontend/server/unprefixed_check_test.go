@@ -20,6 +20,8 @@ func TestCheckWithoutThePrefixOfItsWriteIsRefused(t *testing.T) {
 	runTransaction(server.connectClient(), success, "CHECK shop:{s}seat ABSENT", "SET shop:{s}seat bob")
 	runTransaction(server.connectClient(), success, check, "SET hold:{s}seat bob", "INCR {s}count")
 	runTransaction(server.connectClient(), success, check, "SET hold:{s}seat bob", "GET {s}seat")
-	runTransaction(server.connectNamedClient(), success, check, "SET hold:{s}seat bob")
+	named := server.connectClient()
+	named.runScript("CLIENT SETINFO LIB-NAME jedis => OK")
+	runTransaction(named, success, check, "SET hold:{s}seat bob")
 	server.connectClient().runScript("MULTI => OK", check+" => QUEUED", "SET hold:{s}seat bob => QUEUED", "EXEC => "+success)
 }

@@ -55,9 +55,6 @@ func classifyError(reply []byte) failure {
 	if resp.Type(reply[0]) != resp.TypeError {
 		return failureNone
 	}
-	if bytes.HasPrefix(reply, []byte("-OVERLOADED NOQUORUM")) { // the form for a connection without a handshake
-		return failureNoQuorum
-	}
 	for cause := failureNoQuorum; cause <= failureUnknown; cause++ {
 		if bytes.HasPrefix(reply, []byte(failureReplies[cause])) {
 			return cause

@@ -18,7 +18,7 @@ foreach ($calls as $method => $arguments) {
         $result = $client->$method('seat', ...$arguments);
         echo "$method returned ", json_encode($result), "\n";
     } catch (RedisException | RedisClusterException $error) {
-        if (!str_starts_with($error->getMessage(), 'OVERLOADED NOQUORUM')) {
+        if (!str_contains($error->getMessage(), 'NOQUORUM')) {
             throw $error;
         }
     }
