@@ -40,3 +40,12 @@ A model that tested the operator's tools found two regressions of this fix at 78
 Backups, exports and replays now read one converted view of their snapshot, `rowformat.RebaseDeadlines`. The fix of the import changes execution, so it needs cluster version 2.
 
 Cost: if the pending step is right, an export has the keys that only this step ends, with their remaining time in the cluster. No reader can tell the two cases apart before `accept-time`.
+If the step is wrong, an import of that export keeps them too long by the step.
+
+## An unread hold is refunded late
+
+Open. It is the limit that the first section names, and a model that [reviewed these readers](../reviews/restarted-transactions-and-absolute-deadlines.md) saw it on real processes.
+A hold was set with `PXAT`, and a step of an hour ahead was accepted. At 20 s after its deadline its counter still lacked the refund, and `DBSIZE` counted the hold. A `GET` of the hold applied the refund.
+
+The expiry index has the deadline's earlier cluster time, so the sweep is late by the step. A fix needs a scan of the index up to the step after each acceptance, which must survive restarts and slot moves. None was attempted.
+`nodesim.TestUnreadHoldIsRefundedAtItsUnixTimeAfterAcceptedStepAhead` is expected to fail, and its control has no step.

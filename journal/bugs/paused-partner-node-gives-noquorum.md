@@ -1,6 +1,6 @@
 # One paused partner node gives carts at its site `-NOQUORUM`
 
-**State.** Fixed.
+**State.** Fixed for carts on two partitions. With three, [a few refusals remain](#what-remains).
 
 **Finder.** A model that [reviewed df0f77e9](../reviews/suspended-step-offer-timeouts-and-late-resumption.md) on real processes.
 
@@ -31,3 +31,16 @@ Its control is `TestPausedPartnerNodeCausesNoNoquorumAtAnotherSite`. `router.Tes
 On real processes, the finder's script had 27 refusals in one run before the fix, and no error in two runs after it.
 
 `TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered` expected that only the later commands follow a returned piece. It now expects the transaction ahead of them.
+
+## What remains
+
+A model that [reviewed the fix](../reviews/restarted-transactions-and-absolute-deadlines.md) pipelined `MSET`s on three hot keys in three partitions, and paused one node.
+In 4 of 8 pauses that delayed the pipeline, 1 or 2 of 300 still got `-NOQUORUM`, and up to 6 with single writes between them. Without the restart, 17 to 25 did. No answer was wrong.
+
+**Cause.** `restartTransaction` needs each later transaction on a key of the lost piece to restart at that moment. If such a successor has a piece in a third partition that has yet to be returned, the earlier one is refused.
+With two partitions both pieces are in one flow, which drains first.
+
+**Attempt.** A build in which the transaction waits while any successor may restart, but has a dispatched piece, had no refusal in four pauses. It was not kept, since its recursion over the successors is exponential
+for carts that share several keys, and it adds a wait that no long run has covered.
+
+**Test.** `router.TestTransactionRestartsIfItsSuccessorIsReturnedLater` is expected to fail. Its control returns the pieces in the other order.

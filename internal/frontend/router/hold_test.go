@@ -25,11 +25,17 @@ type slotScript struct {
 	replies map[string]string // by command line
 }
 
-func newSlotScript(t *testing.T) *slotScript {
+func newSlotScript(t *testing.T) *slotScript { return newPartitionedSlotScript(t, 2) }
+
+// newPartitionedSlotScript has partitionCount local partitions. With three, "b", "c" and "a" start in partitions 0, 1 and 2.
+func newPartitionedSlotScript(t *testing.T, partitionCount int) *slotScript {
 	cluster := transporttest.NewConfig(1, 1)
-	cluster.PartitionCount = 2
+	cluster.PartitionCount = partitionCount
 	s := &slotScript{t: t, replies: map[string]string{}}
-	options := Options{Cluster: cluster, Placement: placement.New(cluster), Locals: map[placement.PartitionID]Local{0: &echoLocal{}, 1: &echoLocal{}}}
+	options := Options{Cluster: cluster, Placement: placement.New(cluster), Locals: map[placement.PartitionID]Local{}}
+	for _, partition := range options.Placement.GetPartitionIDs() {
+		options.Locals[partition] = &echoLocal{}
+	}
 	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func(Reply) {
 		return func(reply Reply) { s.receiveLocalReply(pending, reply) }
 	})
