@@ -48,7 +48,7 @@ var clockFaultMutations = []mutation{
 		"<= maxPartnerGap", "<= 2*maxPartnerGap",
 		"backup/cut.TestOnlySplitPartnersShareATimestampBeyondTheNearGap"},
 	{"liveness: with local reads no clock steps to a partner's", "partition/transactions.go",
-		"> maxPartnerLead", "> 1000*maxPartnerLead",
+		"partnerTime != 0 {", "partnerTime != 0 && p.options.Cluster.MaxClockError == 0 {",
 		"testing/nodesim.TestTransactionsResumeAfterARebootWithLateClocksAndLocalReads"},
 	{"liveness: with local reads no clock steps to a suspended timestamp", "consensus/replica/partner_clock.go",
 		"> maxLead {", "> maxLead && r.leases.maxClockError == 0 {",

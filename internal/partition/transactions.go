@@ -19,9 +19,6 @@ import (
 // collectionInterval is the period of the search for inputs that no partner needs any more.
 const collectionInterval = 500 * time.Millisecond
 
-// maxPartnerLead is the longest wait for a partner's clock under max_clock_error. A piece that waits longer is suspended.
-const maxPartnerLead = time.Second
-
 // ReceiveExchange queues an exchange message from the replica of a partition at a site. It keeps encoded.
 func (p *Partition) ReceiveExchange(partition placement.PartitionID, site knowledge.Site, encoded []byte) {
 	p.inbox.addMessage(receivedMessage{from: site, encoded: encoded, isExchange: true, partition: partition})
@@ -46,10 +43,10 @@ func (p *Partition) interceptRefusal(participation *command.Participation, done 
 	}
 }
 
-// followPartnerClocks keeps the protocol clocks of different partitions together, whose nodes exchange no probes. Local reads
-// need that clock to stay near the true time, so with them it steps only if transactions would fail otherwise.
+// followPartnerClocks keeps the protocol clocks of different partitions together, whose nodes exchange no probes. A step
+// turns local reads off, but the later partition would otherwise take the wait for this one for a backlog, and refuse transactions.
 func (p *Partition) followPartnerClocks() {
-	if partnerTime := p.replica.TakePartnerTime(); partnerTime != 0 && (p.options.Cluster.MaxClockError == 0 || partnerTime.Sub(p.now.Timestamp) > maxPartnerLead) {
+	if partnerTime := p.replica.TakePartnerTime(); partnerTime != 0 {
 		p.options.StepClock(partnerTime)
 	}
 }

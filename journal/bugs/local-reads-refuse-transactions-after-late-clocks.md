@@ -8,7 +8,7 @@ After those had returned, every `MSET` across both got `-NOQUORUM` or `-OVERLOAD
 **Cause.** Partition 0 continued from its stored time bound, which was 14 s before the time of partition 1. A transaction waits until each participant's protocol clock has reached its timestamp,
 and with `max_clock_error` no clock stepped to a partner's. By reading, the clocks meet only after `accept-time`, by 50 ms a second.
 
-**Fix.** With `max_clock_error`, a protocol clock steps to a partner's that is over 1 s ahead. No message or execution changes.
+**Fix.** With `max_clock_error`, a protocol clock steps to a partner's that is over 1 s ahead, and [since a later fix](partner-clock-lead-refuses-carts.md) over 250 ms. No message or execution changes.
 
 **Cost.** The stepped partition doubts its wall clocks, so its reads take a round trip for twenty times the step. While the two cluster times differ, its clocks return and step again, and a transaction waits up to 1 s more.
 The transaction that causes the first step can be refused.

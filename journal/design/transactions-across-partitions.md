@@ -36,7 +36,7 @@ The price is that a store with such rows is no exact snapshot. Comparisons, read
 | Subscriptions to inputs | A push, and repeated queries | A producer keeps no state for a consumer, and every loss has one repair. |
 | Ask the partner at another site | Ask a peer, which asks its partner | Nodes of different partitions and sites have no link. Peers also answer from memory when no replica of the partner runs. |
 | An input is stored when it is published, and a void deletes it | It is stored when its piece takes effect | A waiting piece can compute it again. |
-| Refuse offers that differ by 250 ms | Step the protocol clock that is behind | Partitions exchange no probes, and slew by 0.05%, so one minute of difference would refuse carts for 33 hours. Not under local reads. |
+| Refuse offers that differ by 250 ms | Step the protocol clock that is behind | Partitions exchange no probes, and slew by 0.05%, so one minute of difference would refuse carts for 33 hours. |
 
 ## What the simulator found
 

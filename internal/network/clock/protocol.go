@@ -40,8 +40,7 @@ type siteClocks struct {
 type protocolClock struct {
 	siteCount      int
 	isSynchronized bool
-	// maxClockError, unless zero, is that of local reads. Those need the clock near the true time, and so do transactions,
-	// since it then follows only a partner's that is far ahead.
+	// maxClockError, unless zero, is that of local reads. Those need the clock near the true time.
 	maxClockError time.Duration
 
 	baseOffset  time.Duration
