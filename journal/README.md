@@ -168,6 +168,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the fixes of deadlines and clocks](reviews/deadlines-and-clocks.md)
 - [Review of deltas in slot moves, timed scripts and transactions of 8,192 keys](reviews/deltas-sampling-and-wide-transactions.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
+- [Review of four fixes for clock faults](reviews/distant-lower-ends-moved-tokens-and-cart-starts.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
 - [Review of EVAL](reviews/eval.md)
 - [Review of the fixes in execution and storage](reviews/execution-and-storage-fixes.md)
@@ -195,6 +196,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Raised bounds and weak tests](reviews/raised-bounds.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
+- [Review of restarted transactions, and of the readers of absolute deadlines](reviews/restarted-transactions-and-absolute-deadlines.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
 - [Review of the rollback rules](reviews/review-of-rollback-rules.md)
@@ -206,6 +208,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Salvage, token and audit fixes](reviews/salvage-token-and-audit-fixes.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [One share on seven machines](reviews/seven-machines.md)
+- [Review of the topology at shard addresses, refused slots, and two fixes of commands](reviews/shard-handshakes-and-refused-slots.md)
 - [Review of the fixes of slot moves and of the order of reads](reviews/slot-moves-and-read-order.md)
 - [Review of the sorted layers and of transfers by difference](reviews/sorted-layers.md)
 - [Review of the status page and the health](reviews/status-page-and-health.md)
@@ -436,6 +439,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A write committed after a restricted user's RESOLVE had replied "aborted"](bugs/partial-abort.md)
 - [Partial requests exceeded a small node's memory](bugs/partial-requests-exceed-memory.md)
 - [A partly connected site runs out of memory](bugs/partly-connected-site-runs-out-of-memory.md)
+- [A partner's clock lead got carts on a hot key refused](bugs/partner-clock-lead-refuses-carts.md)
 - [A partner's outage spreads to unrelated keys](bugs/partner-outage-spreads.md)
 - [Parts of the listed libraries fail](bugs/parts-of-libraries-fail.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)

@@ -16,7 +16,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | L9 | Fixed | [trust-disk-accepts-overwritten-files](trust-disk-accepts-overwritten-files.md) |  |
 | L10 | Fixed † | [lexical-range-selects-wrong-members](lexical-range-selects-wrong-members.md) |  |
 | L11 | Fixed † | [refund-is-dropped](refund-is-dropped.md) |  |
-| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists |
+| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists, and the late refund of an unread hold |
 | L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a freeze during a repeated cut, and cluster version 1 |
 | C1 | Fixed † | [long-key-deadline-halts-replicas](long-key-deadline-halts-replicas.md) | The runbook was not tried on a replica that had halted |
 | C2 | Fixed | [divided-read-crashes-router](divided-read-crashes-router.md) |  |
@@ -133,7 +133,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Suspected regression: more `-UNKNOWN` in a severe overload | Partly: three causes are fixed, but its script still failed 2 of 5 runs on a busy machine | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
 | A read is refused for an unknown write that never was | Fixed | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
 | Regression: `KEYS` omitted live keys after a `WATCH` | Fixed | [keys-omits-live-keys-after-watch](keys-omits-live-keys-after-watch.md) |
-| A cart is reordered at shard addresses | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| A cart is reordered at shard addresses | Partly †: clients whose connections differ in their handshake | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | `-CROSSSLOT` kept a script's writes | Fixed † | [crossslot-script-keeps-writes](crossslot-script-keeps-writes.md) |
 | A cart's seats get different deadlines | Fixed † | [cart-seats-get-different-deadlines](cart-seats-get-different-deadlines.md) |
 | The first transaction after a wrong boot ends a partner's holds | Fixed, in part by a refusal † | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
@@ -158,7 +158,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a resumed restore did not name omitted collections | Fixed | [import-adopts-freed-pages](import-adopts-freed-pages.md) |
 | Regression: a restart after a step to a partner's clock refused transactions | Fixed | [local-reads-refuse-transactions-after-late-clocks](local-reads-refuse-transactions-after-late-clocks.md) |
 | A joining node applies the limits of cluster version 1 | Fixed | [joining-node-applies-version-1-limits](joining-node-applies-version-1-limits.md) |
-| A paused partner node gives a false `-NOQUORUM` | Fixed, unless a later command on its keys may take effect | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
+| A paused partner node gives a false `-NOQUORUM` | Partly: pipelined carts on common keys of three partitions | [paused-partner-node-gives-noquorum](paused-partner-node-gives-noquorum.md) |
 | A follower covers no time under wrong clocks | Fixed † | [follower-covers-no-time-under-wrong-clocks](follower-covers-no-time-under-wrong-clocks.md) |
 | A hung disk gives carts `-NOQUORUM` | Fixed | [hung-disk-gives-carts-noquorum](hung-disk-gives-carts-noquorum.md) |
 | Regression: a hung disk gives committed writes `-UNKNOWN` | Open; the fix stays, since the old bug lost writes | [salvage-loses-and-splits-transactions](salvage-loses-and-splits-transactions.md) |
@@ -176,3 +176,6 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a salvage at a wrong clock made `RESOLVE` forget | Fixed | [salvage-at-wrong-clock-makes-resolve-forget](salvage-at-wrong-clock-makes-resolve-forget.md) |
 | A salvage's time ignores an accepted step back | Partly: not once as much time has passed | [salvage-prints-wrong-time](salvage-prints-wrong-time.md) |
 | Regression: a paused site caught up late under overload | Fixed | [replica-lags-under-overload](replica-lags-under-overload.md) |
+| An unread hold is refunded late after `accept-time` | Open | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| Regression: a full-duplex go-redis client stayed refused | Fixed | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
+| ioredis without its name reordered a cart | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
