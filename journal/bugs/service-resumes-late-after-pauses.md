@@ -27,12 +27,28 @@ In a trace at that site, the frontier was 160 ms old and the decided position 31
 
 **Cost.** Under early votes, a real backlog shrinks the window up to a one-way delay later. Other commands are not affected.
 
+## A throttle from an old timeout
+
+With that fix, seed 11104 still refused two `MGET`s that were sent 2.0 s after the faults.
+
+**Cause.** Commands from the time of the pause timed out 3 s after their dispatch, with `-OVERLOADED`. Each such reply started the node's throttle. That was dated at the dispatch, and so had already expired,
+but it refused commands until the next tick removed it. A pipeline that arrived meanwhile exceeded its credits.
+
+**Fix.** An expired throttle refuses nothing. A replica counts as silent only after a whole tick of the throttle, which is kept for that long.
+I first left out that second part. A new throttle had seen no acceptance, so it took the replica for silent at once, and seed 56 had 40 refusals.
+
+**Cost.** If an overload first shows in refusals of commands that are over 500 ms old, the node throttles only from the first refusal of a newer one, or after a tick of silence.
+
 ## What remains
 
 Under `auto`, with slow processors at one site between the pauses, 1 of 56 seeds still gave one connection three `-OVERLOADED` for commands that it sent 2.4 s after the faults. No lead was long there.
 The protocol clocks of that site's two nodes differed by about 100 ms, and its transactions on hot keys took up to 39 rounds of offers. I did not trace why. `TestServiceResumesAfterPausesAndSlowProcessors` is expected to fail in some seeds.
+It did not show in ten further seeds after the fix of the window, which are too few to tell.
+
+The two later fixes had under 100 seeds with a distant site, too few to exclude a third cause. So `TestServiceResumesAfterPausesWithADistantSite` is still an intermittent expected failure.
 
 ## Tests
 
 `TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.
 `sim.TestUndecidedPiecesAreNoBacklogOfTheirKey` had 62 refusals in 200 transactions without any fault, and has none.
+`router.TestTimeoutOfAnOldCommandThrottlesNoBurst` failed before the fix of the throttle.

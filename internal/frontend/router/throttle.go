@@ -30,7 +30,7 @@ type throttle struct {
 	usedCount int
 	slots     creditUsage[uint16]
 	sessions  creditUsage[uint64]
-	// lastRefusalTime and lastAcceptanceTime are those of the replica's replies.
+	// lastRefusalTime and lastAcceptanceTime are those of the replica's replies. The latter is startTime before the first acceptance.
 	lastRefusalTime, lastAcceptanceTime time.Duration
 }
 
@@ -73,7 +73,7 @@ func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 // A pipeline that preceded the throttle can hold more than that, so a session's only command counts against the sessions instead.
 func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 	t := c.throttles[c.owners[slot].Owner]
-	if t == nil {
+	if t == nil || t.isExpired(c.now) { // The refusal of an old command starts a throttle that is already expired.
 		return false
 	}
 	creditCount := int(t.creditCount)
@@ -153,7 +153,7 @@ func (c *core) adjustCredits(r *request, reply Reply) {
 }
 
 func (c *core) startThrottle(partition placement.PartitionID) *throttle {
-	t := &throttle{startTime: c.now}
+	t := &throttle{startTime: c.now, lastAcceptanceTime: c.now}
 	c.throttles[partition] = t
 	for _, f := range c.flows {
 		for r := f.first; r != nil && f.key.partition == partition; r = r.next {
@@ -166,11 +166,16 @@ func (c *core) startThrottle(partition placement.PartitionID) *throttle {
 	return t
 }
 
-// expireThrottles removes a throttle SheddingDuration after the last refusal, unless its credits are used up and the
-// replica has executed none of its commands for a tick. That replica may be too slow even to refuse.
+// expireThrottles keeps each throttle for the tick that it needs to detect a silent replica.
 func (c *core) expireThrottles() {
 	maps.DeleteFunc(c.throttles, func(_ placement.PartitionID, t *throttle) bool {
-		isReplicaSilent := t.usedCount >= int(t.creditCount) && c.now-t.lastAcceptanceTime > tickInterval
-		return c.now-t.lastRefusalTime >= SheddingDuration && !isReplicaSilent
+		return t.isExpired(c.now) && c.now-t.startTime > tickInterval
 	})
+}
+
+// isExpired is true from SheddingDuration after the last refusal, unless the credits are used up and the
+// replica has executed none of the throttle's commands for a tick. That replica may be too slow even to refuse.
+func (t *throttle) isExpired(now time.Duration) bool {
+	isReplicaSilent := t.usedCount >= int(t.creditCount) && now-t.lastAcceptanceTime > tickInterval
+	return now-t.lastRefusalTime >= SheddingDuration && !isReplicaSilent
 }

@@ -1,9 +1,11 @@
 package router
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 )
 
@@ -172,4 +174,19 @@ func TestRefusalAfterAStallThrottlesNoLaterBurst(t *testing.T) {
 		t.Errorf("%d commands of the burst passed; expected all 2000", count)
 	}
 	s.expectOutcome(write, ReplyOverloaded.Data, time.Second)
+}
+
+// No tick follows the refusal, so the throttle that it starts still exists.
+func TestTimeoutOfAnOldCommandThrottlesNoBurst(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1")
+	s.expectSent("1:a=1")
+	s.now += RequestTimeout - tickInterval
+	s.sent[0].done(ReplyOverloaded)
+	for index := range 2 * minCreditCount {
+		if s.shouldRefuse(1, slotmap.GetSlot([]byte("d"))) {
+			t.Fatalf("command %d of the burst is refused; expected no refusal", index)
+		}
+		s.submitLines(fmt.Sprint("SET d ", index))
+	}
 }
