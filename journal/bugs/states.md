@@ -179,3 +179,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | An unread hold is refunded late after `accept-time` | Open | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | Regression: a full-duplex go-redis client stayed refused | Fixed | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
 | ioredis without its name reordered a cart | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| A partner's clock lead refuses carts | Partly: leads of 200 to 250 ms | [partner-clock-lead-refuses-carts](partner-clock-lead-refuses-carts.md) |
