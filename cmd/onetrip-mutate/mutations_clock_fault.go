@@ -19,7 +19,7 @@ var clockFaultMutations = []mutation{
 		"storage/statemachine.TestLongTokenInSharedRowBehindBoundSurvivesRebootWithClocksAhead"},
 	{"liveness: a write awaits a suspended timestamp of earlier clocks", "consensus/replica/deadline_switch.go",
 		"2*r.limits.GetMaxRequestTimeout()", "24*time.Hour",
-		"testing/nodesim.TestSuspendedPieceBlocksNoOtherKeyAfterARebootWithLateClocksAndLocalReads"},
+		"consensus/replica.TestWriteAwaitsSuspendedTimestampForAtMostTwoRequestTimeouts"},
 	{"rule 22: the wait for a suspended timestamp ends before its deadline", "consensus/replica/deadline_switch.go",
 		"+2*r.limits.GetMaxRequestTimeout()", "",
 		"consensus/replica.TestRule22WriteWaitsForLaterPieceOfEarlierEpoch"},

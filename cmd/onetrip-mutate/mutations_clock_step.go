@@ -94,7 +94,7 @@ var clockStepMutations = []mutation{
 		"testing/nodesim.TestNewPartitionWaitsForAcceptTime"},
 	{"rule S5: slots move to another cluster time", "cluster/migrator/migrator.go",
 		"remote.Earliest.Sub(after.Latest) > clock.MaxFollowedStep", "false",
-		"testing/nodesim.TestSlotsDoNotMoveBetweenDifferentClusterTimes"},
+		"cluster/migrator.TestClusterTimesAreComparedOnlyWithUpperEnds"},
 	{"rule S1: a node without a holdover follows its step", "network/clock/step.go",
 		"holdover{c.current, c.hasEarliest}", "holdover{}",
 		"network/clock.TestStepIsCompensatedBeforeTheFirstAgreement"},

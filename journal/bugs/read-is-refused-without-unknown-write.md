@@ -29,3 +29,5 @@ An `MGET` is the likely victim, since its parts start only after its watches. Th
 
 It is open. Lifting the block at the outcome would leave the commands that start between the two replies. Those need the hold of a lost piece, which would then also run in every overload of transactions.
 Neither was built. Expected to fail: `router.TestReadBehindUnknownPieceRunsOnceTheTransactionIsAnswered`.
+
+Another recorded history had the refusal behind a `WATCH` of the same keys that got `-NOQUORUM` after 3 s. By reading, a `WATCH` runs as a write, so its timeout blocks its keys too.

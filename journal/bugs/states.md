@@ -131,7 +131,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: the first upgraded node makes others refuse reads | Open | [first-upgraded-node-refuses-reads](first-upgraded-node-refuses-reads.md) |
 | Regression: retries are refused on long, lossy links | Open; the fix stays, since the old bug lost writes | [wider-margin-refuses-retries](wider-margin-refuses-retries.md) |
 | Suspected regression: more `-UNKNOWN` in a severe overload | Partly: three causes are fixed, but its script still failed 2 of 5 runs on a busy machine | [overload-gives-more-unknown-outcomes](overload-gives-more-unknown-outcomes.md) |
-| A read is refused for an unknown write that never was | Fixed | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
+| A read is refused for an unknown write that never was | Partly: not behind a piece or a `WATCH` that timed out | [read-is-refused-without-unknown-write](read-is-refused-without-unknown-write.md) |
 | Regression: `KEYS` omitted live keys after a `WATCH` | Fixed | [keys-omits-live-keys-after-watch](keys-omits-live-keys-after-watch.md) |
 | A cart is reordered at shard addresses | Partly †: clients whose connections differ in their handshake | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | `-CROSSSLOT` kept a script's writes | Fixed † | [crossslot-script-keeps-writes](crossslot-script-keeps-writes.md) |
@@ -166,7 +166,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: an export kept an ended refund after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | Regression: an export omitted live keys during a pending step | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | An import dropped an unbound refund after `accept-time` | Fixed † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
-| A distant site refuses commands 2 s after pauses | Open | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
+| A distant site refuses commands 2 s after pauses | Partly: two causes are fixed, and a third is not excluded | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
 | A salvage missed moving slots | Fixed | [salvage-misses-moving-slots](salvage-misses-moving-slots.md) |
 | Regression: a backup of cluster version 1 needed version 2 | Fixed | [refund-is-dropped](refund-is-dropped.md) |
 | phpredis reads a refusal as a missing key | Open; a fix was undone | [phpredis-reads-refusal-as-missing-key](phpredis-reads-refusal-as-missing-key.md) |

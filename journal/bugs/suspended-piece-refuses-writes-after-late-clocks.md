@@ -21,4 +21,4 @@ Applying the bound only to the keys of the suspended proposals was rejected. A w
 With `max_clock_error` a clock at first stepped only to the stored time bound, which is at most a minute older, and transactions across partitions waited for the rest.
 They were [also refused](local-reads-refuse-transactions-after-late-clocks.md) there, with or without a piece, if the reboot left the partitions with different times.
 
-**Tests.** Those of `nodesim/suspended_clock_test.go`. The ones with local reads and with a third partition each fail without one half of the fix.
+**Tests.** Those of `nodesim/suspended_clock_test.go`. The one with a third partition fails without the step. Since the clock also steps under `max_clock_error`, the bound of rule 22 only matters below a request timeout, which `replica.TestWriteAwaitsSuspendedTimestampForAtMostTwoRequestTimeouts` shows.

@@ -15,6 +15,7 @@ func TestClusterTimesAreComparedOnlyWithUpperEnds(t *testing.T) {
 	}{
 		"equal times":                      {order.NewInstant(now), order.NewInstant(now), true},
 		"later destination":                {order.NewInstant(now), order.NewInstant(later), false},
+		"destination later by 1.5 s":       {order.NewInstant(now), order.NewInstant(now.Add(1500 * time.Millisecond)), false},
 		"later source":                     {order.NewInstant(later), order.NewInstant(now), false},
 		"source without an upper end":      {order.Interval{Earliest: now}, order.NewInstant(later), false},
 		"destination without an upper end": {order.NewInstant(later), order.Interval{Earliest: now}, false},

@@ -106,3 +106,16 @@ func TestRule22WriteWaitsForLaterPieceOfEarlierEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteAwaitsSuspendedTimestampForAtMostTwoRequestTimeouts(t *testing.T) {
+	r := &Replica{limits: NewLimits(time.Millisecond)}
+	r.now.Timestamp, r.now.Monotonic = order.Timestamp(time.Hour), time.Minute
+	// The clock does not step to a timestamp that is under a request timeout ahead.
+	r.transactions.suspension.highestTimestamp = r.now.Timestamp.Add(r.limits.RequestTimeout)
+	for age, expected := range map[time.Duration]order.Timestamp{0: r.transactions.suspension.highestTimestamp, 2 * r.limits.GetMaxRequestTimeout(): r.now.Timestamp} {
+		r.transactions.suspension.lastAddedAt = r.now.Monotonic - age
+		if actual := r.computeLastSuspendedTime(); actual != expected {
+			t.Errorf("computeLastSuspendedTime returned %v at %v after the suspension; expected %v", actual, age, expected)
+		}
+	}
+}
