@@ -86,8 +86,10 @@ type connection struct {
 	mayHaveListings bool
 	// lastExec is nil unless it is the latest request.
 	lastExec *stepwiseExec
-	// handlesExecErrors is set once the client is known not to be phpredis's plain client.
+	// handlesExecErrors is set by a request after a failed EXEC, which phpredis's plain client never sends.
 	handlesExecErrors bool
+	// hasQueriedCommands is set by COMMAND, with which an interactive redis-cli starts.
+	hasQueriedCommands bool
 	// unpublishedCommandCount is the part of this connection's commands that Server.commandCount lacks.
 	unpublishedCommandCount uint64
 	receivedBytes           uint64

@@ -20,7 +20,7 @@ var commandSubcommands = map[string]subcommand{
 var handleCommandSubcommand = newSubcommandHandler("command", commandSubcommands)
 
 func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
-	c.handlesExecErrors = true // An interactive redis-cli starts with COMMAND.
+	c.hasQueriedCommands = true
 	if len(arguments) == 1 {
 		return c.handleCommandInfo(arguments)
 	}

@@ -27,6 +27,8 @@ const (
 // stepwiseExec is an EXEC whose client has waited for the replies to its queued commands, as phpredis does.
 type stepwiseExec struct {
 	commandCount int
+	// mayBePhpredis covers both of its clients, and stays true after a failed EXEC.
+	mayBePhpredis bool
 	// mayAwaitElements is false if the client is known to treat an error as the whole reply.
 	mayAwaitElements bool
 	// hasFailed is set by the writer before it sends an error, and hasSuccessor by the reader at the next request.
@@ -37,8 +39,8 @@ type stepwiseExec struct {
 // phpredis sends commandName in upper case.
 func (c *connection) trackStepwiseExec(commandName []byte) {
 	if c.deferred.isEmpty() && c.transaction.isOpen {
-		isUnidentified := c.identity.libraryName == "" && c.identity.protocol == resp.RESP2 && string(commandName) == "EXEC"
-		c.lastExec = &stepwiseExec{commandCount: c.transaction.commandCount, mayAwaitElements: isUnidentified && !c.handlesExecErrors}
+		isUnidentified := c.identity.libraryName == "" && c.identity.protocol == resp.RESP2 && string(commandName) == "EXEC" && !c.hasQueriedCommands
+		c.lastExec = &stepwiseExec{commandCount: c.transaction.commandCount, mayBePhpredis: isUnidentified, mayAwaitElements: isUnidentified && !c.handlesExecErrors}
 	}
 }
 

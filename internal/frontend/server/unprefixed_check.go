@@ -14,7 +14,7 @@ import (
 // checkKeyPrefix returns an error if the transaction with payload may be of phpredis, all keys of its standard commands
 // have one prefix, and a CHECK names one of those keys without that prefix.
 func (c *connection) checkKeyPrefix(payload []byte) error {
-	if c.lastExec == nil || !c.lastExec.mayAwaitElements || c.identity.hasSentHello {
+	if c.lastExec == nil || !c.lastExec.mayBePhpredis || c.identity.hasSentHello {
 		return nil
 	}
 	checkedKeys, standardKeys := command.ListKeysByKind(payload)
@@ -37,8 +37,9 @@ func (c *connection) checkKeyPrefix(payload []byte) error {
 			prefix, hasSuffix := bytes.CutSuffix(key, checked)
 			return hasSuffix && len(prefix) <= len(commonPrefix) && !bytes.HasPrefix(checked, prefix)
 		}); index >= 0 {
-			return newExecAbortError(fmt.Sprintf("CHECK names %.128q and another command %.128q, as if phpredis had applied OPT_PREFIX to only one; "+
-				"pass each key of rawCommand through _prefix(), or use FCALL onetrip_exec if both keys are intended", checked, standardKeys[index]))
+			// The advice comes first, since phpredis's plain client shows only maxRepeatedErrorBytes.
+			return newExecAbortError(fmt.Sprintf("with phpredis's OPT_PREFIX, pass keys through _prefix(); else use onetrip_exec: "+
+				"CHECK names %.128q and another command %.128q, as if only one had been prefixed", checked, standardKeys[index]))
 		}
 	}
 	return nil
