@@ -21,7 +21,7 @@ var executionMutations = []mutation{
 		"len(result) == 0 || tx.GetClusterVersion() < 2", "true",
 		"command.TestBitOperationKeepsTheRefundsThatNameItsDestination"},
 	{"refund: the sweep misses an unbound refund behind its cursor", "storage/statemachine/sweep.go",
-		"s.observeUnboundRefundsLocked(writes)", "",
+		"s.observeRecordsLocked(writes)", "",
 		"storage/statemachine.TestSweepBindsRefundsAfterTheFinalization"},
 	{"token: a round has a second copy of the recorded reply", "command/piece_execute.go",
 		"round.rows = nil //", "_ = round.rows //",

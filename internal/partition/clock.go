@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -17,6 +18,7 @@ type Monitor interface {
 	IsSynchronized() bool
 	ReadInterval() order.Interval
 	ReadUptime() time.Duration
+	GetAcceptance() clock.Acceptance
 	RequestSamples()
 	RecheckLowerEnd()
 	WaitForLowerEnd(ctx context.Context) (order.Timestamp, error)

@@ -70,6 +70,9 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		adopter.adoptImportedSlots(ctx, p)
 		owned := status.Configuration.Ownership.GetOwnedSlots()
 		now := p.updateTokenClock()
+		if p.options.Monitor.GetAcceptance().Version != 0 {
+			p.options.Machine.UpdateRebaseTarget(now, owned)
+		}
 		operations := p.options.Machine.CollectExpired(now.Earliest, owned, rowLimit)
 		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, rowLimit)...)
 		if p.GetStatus().Configuration.IsRestoring() { // A restore resumes from its tokens, however old they are.

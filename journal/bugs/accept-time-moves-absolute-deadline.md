@@ -10,7 +10,7 @@ A site that lacks the acceptance has a pending step, and must not convert the de
 
 Cost: about three bytes in a record with an absolute deadline. A backup with such records needs cluster version 2.
 
-A rewrite of all records at the acceptance would also remove an unread key on time after a step ahead. It needs a scan of the whole partition, so I did not build it. Such a key is absent for every command, but its refund waits for its old remaining time.
+A rewrite of all records at the acceptance would also remove an unread key on time after a step ahead. It needs a scan of the whole partition, so the first fix left it out. [A later one](#an-unread-hold-is-refunded-late) has it.
 
 `absolute_deadline_test.go` shows it.
 
@@ -44,8 +44,20 @@ If the step is wrong, an import of that export keeps them too long by the step.
 
 ## An unread hold is refunded late
 
-Open. It is the limit that the first section names, and a model that [reviewed these readers](../reviews/restarted-transactions-and-absolute-deadlines.md) saw it on real processes.
+Fixed. A model that [reviewed these readers](../reviews/restarted-transactions-and-absolute-deadlines.md) saw it on real processes.
 A hold was set with `PXAT`, and a step of an hour ahead was accepted. At 20 s after its deadline its counter still lacked the refund, and `DBSIZE` counted the hold. A `GET` of the hold applied the refund.
 
-The expiry index has the deadline's earlier cluster time, so the sweep is late by the step. A fix needs a scan of the index up to the step after each acceptance, which must survive restarts and slot moves. None was attempted.
-`nodesim.TestUnreadHoldIsRefundedAtItsUnixTimeAfterAcceptedStepAhead` is expected to fail, and its control has no step.
+The expiry index had the deadline's earlier cluster time, so the sweep was late by the step.
+
+The sweep already makes one paced pass over the records in each process, to bind refunds. Once a step has been accepted, that pass also proposes a conversion of each record whose offset is below the present one.
+The proposal is a sweep that lists the key as a counter, which stores the record and moves its row of the index. The ordinary sweep then ends the key, with its rules for restores and provisional deadlines. No format, message or execution changed.
+
+The pass advances only once the store shows the conversion, so a lost proposal is repeated. It restarts after a new offset, the end of a pending step or the adoption of a slot.
+It also returns to a record that is stored with a lower offset, as by a site that lacks the acceptance. The trigger is the acceptance's version, since two steps can sum to zero.
+
+Cost: none in a cluster that has never accepted a step. Otherwise there is one proposal for each such record, and a replica that has swept since decodes each record with an absolute deadline that it stores.
+By its limits, a partition examines at most 40,000 records a second and converts at most 2,500, so a refund in a large one is late by up to that pass. A key that waits for a partner without a majority delays the pass.
+A wrongly accepted step now also ends the unread keys, which a prompt acceptance of its reverse used to save.
+
+The original script passes. So did a run on real processes with 3,000 holds, a large string and a paged list, after which `verify` passed.
+The tests are `nodesim.TestUnreadHoldIsRefundedAtItsUnixTimeAfterAcceptedStepAhead`, `nodesim.TestUnreadHoldIsRefundedAfterAcceptedStepsWhoseSumIsZero` and `sweep_rebase_test.go`, with four mutations.

@@ -41,6 +41,16 @@ func (r Row) KeepDeadlineAfter(earliest, unixOffset order.Milliseconds) Row {
 	})
 }
 
+// HasUnixOffsetBelow reports whether the row has an absolute deadline that a conversion by unixOffset makes earlier.
+func (r Row) HasUnixOffsetBelow(unixOffset order.Milliseconds) bool {
+	var stored Record
+	return r.hasAbsoluteDeadline() && stored.DecodeRecord(r.Value) == nil && stored.UnixOffset < unixOffset
+}
+
+func (r Row) hasAbsoluteDeadline() bool {
+	return r.hasRecordFlag(recordHasDeadline) && (codec.HasVersion(r.Value, absoluteRecordVersion) || codec.HasVersion(r.Value, absoluteCollectionRecordVersion))
+}
+
 // rebaseDeadline returns the row after Record.RebaseDeadline.
 func (r Row) rebaseDeadline(unixOffset order.Milliseconds, hasPendingStep bool) Row {
 	return r.changeAbsoluteRecord(func(stored *Record) bool { return stored.RebaseDeadline(unixOffset, hasPendingStep) })
@@ -49,8 +59,7 @@ func (r Row) rebaseDeadline(unixOffset order.Milliseconds, hasPendingStep bool) 
 // changeAbsoluteRecord returns the row after changeRecord, which reports whether it has changed the record.
 // It returns a row without an absolute deadline, and a malformed one, unchanged.
 func (r Row) changeAbsoluteRecord(changeRecord func(*Record) bool) Row {
-	isAbsolute := codec.HasVersion(r.Value, absoluteRecordVersion) || codec.HasVersion(r.Value, absoluteCollectionRecordVersion)
-	if !isAbsolute || !r.hasRecordFlag(recordHasDeadline) {
+	if !r.hasAbsoluteDeadline() {
 		return r
 	}
 	var stored Record

@@ -108,6 +108,8 @@ type sweepState struct {
 	refundSearches map[string]*refundSearch
 	// passCursors has, by the kind of row, the key at which continuePass continues. It lacks a pass that has not started.
 	passCursors map[byte]string
+	// rebaseTarget is written only by the goroutine of the sweep, which may read it without mutex.
+	rebaseTarget rebaseTarget
 }
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
@@ -170,7 +172,7 @@ func (s *sweepState) skipEmptyRange(from, to []byte) []byte {
 func (s *sweepState) observeWrites(writes []store.Write) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observeUnboundRefundsLocked(writes)
+	s.observeRecordsLocked(writes)
 	for from, to := range s.emptyRanges {
 		for row := range iterateStoredRows(writes, from, to) {
 			s.emptyRanges[from] = row

@@ -23,8 +23,12 @@ func (s *sweepState) collectRepairs() []command.Operation {
 	}
 	return slices.Concat(
 		s.continuePass(rowformat.RowRecord, func(row rowformat.Row) (command.Operation, bool) {
-			if !row.HasRefunds() || s.slots.FindRun(rowformat.DecodeSlot(row.StorageKey)).Version == 0 {
+			needsRebase := s.rebaseTarget.needsRebase(row)
+			if !needsRebase && !row.HasRefunds() || s.slots.FindRun(rowformat.DecodeSlot(row.StorageKey)).Version == 0 {
 				return command.Operation{}, false
+			}
+			if needsRebase {
+				return command.CompileDeadlineRebase(row), true
 			}
 			return command.CompileRefundBinding(s, row, s.now)
 		}),
@@ -82,15 +86,15 @@ func (s *sweepState) rewindPassLocked(key string) {
 	}
 }
 
-// observeUnboundRefundsLocked rewinds the pass over the records to the first of the sorted writes that has an unbound refund,
-// as after an import or a restore.
-func (s *sweepState) observeUnboundRefundsLocked(writes []store.Write) {
+// observeRecordsLocked rewinds the pass over the records to the first of the sorted writes that has an unbound refund,
+// as after an import or a restore, or that needs a rebase, as after a command at a site that lacks the acceptance.
+func (s *sweepState) observeRecordsLocked(writes []store.Write) {
 	cursor := s.passCursors[rowformat.RowRecord]
 	for _, write := range store.SkipWritesBelow(writes, string([]byte{rowformat.RowRecord})) {
 		if write.Key >= cursor {
 			return
 		}
-		if command.HasUnboundRefunds(rowformat.Row{StorageKey: write.GetKey(), Value: write.Value}) {
+		if row := (rowformat.Row{StorageKey: write.GetKey(), Value: write.Value}); command.HasUnboundRefunds(row) || s.rebaseTarget.needsRebase(row) {
 			s.rewindPassLocked(write.Key)
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -28,12 +27,28 @@ func (p procedure) checkRefundOfUnreadHold(step time.Duration) error {
 
 func TestUnreadHoldIsRefundedAtItsUnixTimeAfterAcceptedStepAhead(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkRefundOfUnreadHold(clockStep) })
+		testutil.RequireNoError(t, p.checkRefundOfUnreadHold(clockStep))
 	})
 }
 
 func TestUnreadHoldIsRefundedAtItsUnixTimeWithoutStep(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		testutil.RequireNoError(t, p.checkRefundOfUnreadHold(0))
+	})
+}
+
+func TestUnreadHoldIsRefundedAfterAcceptedStepsWhoseSumIsZero(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		stepClocks(-clockStep, p.ListMachines()...)
+		p.acceptTime(-clockStep)
+		time.Sleep(stepSettlingDuration)
+		m := p.Sites[0][0]
+		p.requireFirstReply(m, "OK", "SET", "{s}stock", 8)
+		p.requireFirstReply(m, "OK", "SET", "{s}hold", "held", "PXAT", time.Now().UnixMilli())
+		p.requireFirstReply(m, "OK", "ONEXPIRE", "{s}hold", "{s}stock", 2)
+		stepClocks(0, p.ListMachines()...)
+		p.acceptTime(clockStep)
+		time.Sleep(stepSettlingDuration)
+		p.requireFirstReply(m, "10", "GET", "{s}stock")
 	})
 }
