@@ -206,6 +206,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
 - [Review of logged inputs, proofs across releases, relayed cuts and three fixes of transfers](reviews/salvage-proofs-and-cut-relays.md)
 - [Salvage, token and audit fixes](reviews/salvage-token-and-audit-fixes.md)
+- [Review of scripts behind pipelined reads, BullMQ's retries and phpredis's prefix](reviews/script-order-and-library-refusals.md)
 - [Review of undeclared script keys and the layout of Lua tables](reviews/scripts-with-undeclared-keys.md)
 - [One share on seven machines](reviews/seven-machines.md)
 - [Review of the topology at shard addresses, refused slots, and two fixes of commands](reviews/shard-handshakes-and-refused-slots.md)
@@ -260,6 +261,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Carts get -NOQUORUM although every partition has a majority](bugs/carts-get-noquorum-with-a-majority.md)
 - [A census stops all writes for seconds](bugs/census-stalls-writes.md)
 - [A pipeline of chained reads and writes is slow, or refused](bugs/chained-reads-are-refused.md)
+- [A `CHECK` of a key that is a suffix of the written key is refused](bugs/check-of-a-suffix-key-is-refused.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
 - [A waiter that has closed still pops](bugs/closed-waiter-pops-member.md)

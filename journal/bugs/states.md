@@ -16,7 +16,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | L9 | Fixed | [trust-disk-accepts-overwritten-files](trust-disk-accepts-overwritten-files.md) |  |
 | L10 | Fixed † | [lexical-range-selects-wrong-members](lexical-range-selects-wrong-members.md) |  |
 | L11 | Fixed † | [refund-is-dropped](refund-is-dropped.md) |  |
-| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists, and the late refund of an unread hold |
+| L12 | Partly † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) | Deadlines from before the finalization, for which no fix exists |
 | L13 | Partly † | [unbound-refunds-miscount](unbound-refunds-miscount.md), [cut-has-later-of-unrelated-writes](cut-has-later-of-unrelated-writes.md), [holds-end-early-after-clock-faults](holds-end-early-after-clock-faults.md) | A hold after a second wrong clock; a freeze during a repeated cut, and cluster version 1 |
 | C1 | Fixed † | [long-key-deadline-halts-replicas](long-key-deadline-halts-replicas.md) | The runbook was not tried on a replica that had halted |
 | C2 | Fixed | [divided-read-crashes-router](divided-read-crashes-router.md) |  |
@@ -176,7 +176,9 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a salvage at a wrong clock made `RESOLVE` forget | Fixed | [salvage-at-wrong-clock-makes-resolve-forget](salvage-at-wrong-clock-makes-resolve-forget.md) |
 | A salvage's time ignores an accepted step back | Partly: not once as much time has passed | [salvage-prints-wrong-time](salvage-prints-wrong-time.md) |
 | Regression: a paused site caught up late under overload | Fixed | [replica-lags-under-overload](replica-lags-under-overload.md) |
-| An unread hold is refunded late after `accept-time` | Open | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
+| An unread hold was refunded late after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | Regression: a full-duplex go-redis client stayed refused | Fixed | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
 | ioredis without its name reordered a cart | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | A partner's clock lead refuses carts | Partly: leads of 200 to 250 ms | [partner-clock-lead-refuses-carts](partner-clock-lead-refuses-carts.md) |
+| The guard for phpredis's prefix ended after a failed `EXEC` | Fixed | [phpredis-prefix-disables-check](phpredis-prefix-disables-check.md) |
+| Regression: a `CHECK` of a suffix of the written key is refused | Open; the fix stays, since the old bug sold a seat twice | [check-of-a-suffix-key-is-refused](check-of-a-suffix-key-is-refused.md) |
