@@ -36,6 +36,10 @@ Each of its commands has its keys extracted and hashed once more. None of that w
 **Incomplete,** as a model that reviewed the fix found. ioredis with `disableClientInfo` loads its topology on a RESP2 connection without a handshake, and sends `HELLO 3` on its others. So it had several masters and its carts ran:
 23 to 30 of 30 pipelines were reordered. The name of that connection, `ioredis-cluster(refresher)`, now counts as a handshake. Another name does not, since a program may name only the connections of its commands.
 
+**Regression,** found by a model that reviewed that repair. The one master was chosen by the source address of each reload. With a varying address and a reload every 200 ms, `EXEC` ran at another node than its `WATCH`
+and overwrote a newer value in 5 of 30 transactions. From cluster version 2, that connection gets the master of all ioredis clients, at a client address too (`server.TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress`).
+So those clients share one node, and their master can change once at the finalization.
+
 **What remains.** A client with a handshake keeps several masters if it has them from before the finalization, from its configuration, or from another connection that sent none.
 node-redis with RESP2 and `disableClientInfo` only in `rootNodes` reordered 29 of 30 pipelines. That case of `TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress` is expected to fail.
 

@@ -168,6 +168,31 @@ func TestOnlyClientWithoutHandshakeIsShownSeveralMasters(t *testing.T) {
 	}
 }
 
+// Before cluster version 2, its master depends on the source address, as at a node of the fourth release.
+func TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress(t *testing.T) {
+	server := &Server{}
+	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
+	countMasters := func(isShard bool) int {
+		masterIDs := map[string]bool{}
+		for hostIndex := range byte(64) {
+			client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)}), isShard: isShard}
+			client.identity.name = "ioredis-cluster(refresher):shop"
+			masterIDs[client.listMasters()[0].id] = true
+		}
+		return len(masterIDs)
+	}
+	testutil.SetClusterVersion(t, 1)
+	if masterCount := countMasters(false); masterCount != 4 {
+		t.Errorf("in cluster version 1, 64 hosts are shown %d masters, expected 4", masterCount)
+	}
+	testutil.SetClusterVersion(t, 2)
+	for _, isShard := range []bool{true, false} {
+		if masterCount := countMasters(isShard); masterCount != 1 {
+			t.Errorf("with isShard %v, 64 hosts are shown %d masters, expected 1", isShard, masterCount)
+		}
+	}
+}
+
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {
 	server := &Server{}
 	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))

@@ -23,6 +23,11 @@ const probePollInterval = 10 * time.Millisecond
 // ioredisTopologyConnectionName starts the name of the connection on which ioredis loads its topology. That one sends no HELLO, even if its others do.
 const ioredisTopologyConnectionName = "ioredis-cluster(refresher)"
 
+// isIoredisTopologyConnection also recognizes ioredis with disableClientInfo.
+func (c *connection) isIoredisTopologyConnection() bool {
+	return strings.HasPrefix(c.identity.name, ioredisTopologyConnectionName)
+}
+
 var errKeyspaceReadAtShard = errors.New("ERR DBSIZE, SCAN and KEYS are not available at a shard_address; connect to a client_address")
 
 // computeMasterSeed depends only on the client's host, so each of its connections to any node is shown one master. A
@@ -35,7 +40,7 @@ func computeMasterSeed(client net.Addr) uint64 {
 // getMasterSeed gives all clients of ioredis one seed. It does not keep a transaction on the connection of its WATCH, and a
 // client's host may vary. This includes the client address, where it reloads a topology that a shard address has shown.
 func (c *connection) getMasterSeed() uint64 {
-	if c.hasLibraryName("ioredis") {
+	if c.hasLibraryName("ioredis") || c.isIoredisTopologyConnection() && restrictsSlotOwners() {
 		return 0
 	}
 	return c.masterSeed
@@ -61,7 +66,7 @@ func (c *connection) refreshView() *siteView {
 // isShownSlotOwners reports whether the connection is shown several masters, which checkSlots then makes safe. Before cluster
 // version 2, every node shows what the fourth release does, so that a client's topology changes only once.
 func (c *connection) isShownSlotOwners() bool {
-	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello || strings.HasPrefix(c.identity.name, ioredisTopologyConnectionName)
+	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello || c.isIoredisTopologyConnection()
 	return c.isShard && !c.misroutesCommands() && (!hasHandshake || !restrictsSlotOwners())
 }
 
