@@ -137,8 +137,16 @@ A refused write has its slots listed, and its connection keeps up to 2 KiB until
 
 **Regression,** found by a model that reviewed the fix. go-redis's full-duplex autopipeline sends while replies are pending, so under steady reads its pipeline never ended. After an outage of 2 s, the slot's writes with a token
 were refused until the library drained its connection: within 5 s by default, and not in 20 s with a `FullDuplexMaxHold` of an hour. For go-redis, any input that starts a request after a pause now begins a new pipeline.
-It divides a long pipeline at any byte, and so rarely between requests. redis-py divides one between requests, and keeps the earlier rule (`server.TestRefusalEndsForGoRedisWhileARequestIsInFlight`).
+It divides a long pipeline every 32 KiB, which is usually inside a request. redis-py divides one between requests, and keeps the earlier rule (`server.TestRefusalEndsForGoRedisWhileARequestIsInFlight`).
 
 **What remains.** W2 still runs if it was submitted before W1's refusal reached the connection, or counts as a new pipeline, as in the expected failure.
+A model that reviewed the last change found that the latter is common if the size of go-redis's requests divides 32 KiB. With 150 callers and pipelines of 1,000 writes on one key, this share of the refused pipelines had a later success:
+
+| Request size | Before that change | After |
+| --- | --- | --- |
+| 127 bytes | 0.8% in two runs | 0.3 to 0.6% in three |
+| 128 bytes | 4 and 7% | 28 to 63% in three |
+
+Not built: input of a multiple of 32 KiB does not end a pipeline. That size is a client's setting, and a full-duplex client with such requests would again be refused after an outage.
 
 **Tests.** `server.TestRefusedWriteStopsLaterWritesOfAResendablePipeline`, `TestRefusedCartStopsLaterWritesOfEachOfItsSlots` and `TestRefusalStopsWriteWhoseRequestIsIncomplete`.
