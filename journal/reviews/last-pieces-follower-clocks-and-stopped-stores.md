@@ -15,8 +15,7 @@ A model that had written none of 01c4ddec, b7b68a19, 9f716175, a30372c7 and 1651
 | 16 clients with one cart in flight each, without a fault | A median of 112 ms. Reverted, 108 ms, in a simultaneous run |
 | The same while the disk of one node at their site hangs | All succeed, and those in flight take up to 3.2 s. Reverted, the slowest took 2.0 s, and 15 or 16 got `-OVERLOADED` |
 
-During faults, pipelines of up to 150 `APPEND` carts got replies after up to 7.8 s. They can exceed a connection's credit of 64, and a pipeline beyond its limits [may take longer than 4 s](../../docs/client-reference.md#deadlines).
-In one pair of runs, 218 of 16,133 replies took over 4 s, against 123 when reverted. That credit was not confirmed as the cause.
+Some replies took over 4 s, up to 7.8 s, also when reverted. In a further run that recorded their nodes, all came from nodes that were themselves targets of the pauses. The slowest at the first node, which was never paused, took 3.2 s.
 
 ## Followers and cuts (b7b68a19)
 
