@@ -180,6 +180,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
 - [The independent check of the commands added after 482090b](reviews/independent-check-new-commands.md)
 - [The independent check of the promises](reviews/independent-check.md)
+- [Review of five fixes for backups and salvages](reviews/last-pieces-follower-clocks-and-stopped-stores.md)
 - [Review of the step to a partner's clock, and of two refusals](reviews/late-clock-and-token-fixes.md)
 - [Review of the fixes for libraries, and of five earlier commits](reviews/library-fixes.md)
 - [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
@@ -196,6 +197,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Raised bounds and weak tests](reviews/raised-bounds.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)
+- [Review of three repairs: partner clocks, go-redis and ioredis](reviews/repairs-of-partner-clocks-and-clients.md)
 - [Review of restarted transactions, and of the readers of absolute deadlines](reviews/restarted-transactions-and-absolute-deadlines.md)
 - [Review of delayed execution](reviews/review-of-delayed-execution.md)
 - [Review of the tests that were replaced after 358d835](reviews/review-of-replaced-tests.md)
@@ -204,6 +206,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of rolling upgrades](reviews/rolling-upgrades.md)
 - [The tests that CI leaves out](reviews/runs-outside-ci.md)
 - [Safety review of handover, membership, transfers and the new fast paths](reviews/safety-review.md)
+- [Review of a salvage's dates and of returning replicas](reviews/salvage-dates-and-returning-replicas.md)
 - [Review of logged inputs, proofs across releases, relayed cuts and three fixes of transfers](reviews/salvage-proofs-and-cut-relays.md)
 - [Salvage, token and audit fixes](reviews/salvage-token-and-audit-fixes.md)
 - [Review of scripts behind pipelined reads, BullMQ's retries and phpredis's prefix](reviews/script-order-and-library-refusals.md)
@@ -588,6 +591,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A test failed with "none of 100 port blocks is free"](bugs/tests-exhaust-port-blocks.md)
 - [One site with throttled links stopped the other six](bugs/throttled-site-stops-majority.md)
 - [The wrong time of one partition ended keys of another](bugs/time-of-one-partition-ends-keys-of-another.md)
+- [A token horizon keeps its date when the time jumps](bugs/token-horizon-across-wrong-clocks.md)
 - [The token index exceeds `cache_bytes`](bugs/token-index-exceeds-cache.md)
 - [A token outlives its retention after reboots with wrong clocks](bugs/token-outlives-its-retention.md)
 - [`ONCE` recorded a refusal](bugs/token-records-refusal.md)

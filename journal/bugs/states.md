@@ -182,3 +182,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A partner's clock lead refuses carts | Partly: leads of 200 to 250 ms | [partner-clock-lead-refuses-carts](partner-clock-lead-refuses-carts.md) |
 | The guard for phpredis's prefix ended after a failed `EXEC` | Fixed | [phpredis-prefix-disables-check](phpredis-prefix-disables-check.md) |
 | Regression: a `CHECK` of a suffix of the written key is refused | Open; the fix stays, since the old bug sold a seat twice | [check-of-a-suffix-key-is-refused](check-of-a-suffix-key-is-refused.md) |
+| Regression: ioredis without its name changed its master, and lost a `WATCH` | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| A pipeline of go-redis that is aligned to its buffer escapes a refusal | Open, as part of L6 | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
+| `RESOLVE` aborts a committed write after a reboot with clocks ahead | Open | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
+| `RESOLVE` forgets new tokens after a restore across a step back | Open; a fix was unsafe | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
