@@ -24,6 +24,35 @@ With right clocks it replied `forgotten`. The age must lie between the two reten
 
 **Cause.** `executor.mayBeForgotten` subtracts the age from the lower end, which has jumped, so the horizon looks 2 h older than the write. Only the sweep uses the token clock (S11).
 
-**No fix was attempted.** A proposal of `RESOLVE` would have to carry the token clock, which changes a message and execution. It would then reply `forgotten` for more old writes after each long outage.
+A restore between the expiry and the reboot does not prevent it: the simulator then replied `aborted` at an age of 106 s.
+
+**Every fix changes a reply under right clocks.** Take two runs with the same history. A write with the token X commits, its record is discarded under the short retention, and all sites stop.
+
+- In run A they boot at once, with clocks 2 h ahead. The client resolves X with its true age, which is between the retentions.
+- In run B they boot 2 h later, with right clocks. The client has used X again near the end of the outage, for a write that reached no node. It resolves X with the same age.
+
+The disks, clock readings and requests are equal, so the replies are. Run B gets `aborted` today, as [documented](../../docs/commands.md#resolve), and run A must get `forgotten`.
+So a safe rule exists, but it also replies `forgotten` to some writes that were sent before a restart with right clocks.
+
+**Failed attempts.** Both were built for cluster version 2. The proposer added its `GetTokenJumpTime` J to a `RESOLVE`, as the instruction's upper bound.
+If the age reached back before J, the executor lowered the write's date by J minus the later of the horizon and the bound's deadline, which is the largest possible jump.
+The first attempt did that for every horizon. The second did it only for the bound and the token's expired record, and not for the slot's horizon row.
+
+| Simulated case, one seed each | Expected | Today | Every horizon | Bound only |
+| --- | --- | --- | --- | --- |
+| Retention raised from 5 s to 1 h, all sites reboot 2 h ahead, committed write | `forgotten` | **`aborted`** | `forgotten` | `forgotten` |
+| The same, with a restore before the reboot | `forgotten` | **`aborted`** | `forgotten` | **`aborted`** |
+| Right clocks, retention raised, all sites reboot 3 min later, unsent token of age 60 s | `aborted` | `aborted` | **`forgotten`** | **`forgotten`** |
+| Right clocks, constant retention of 2 min, one node reboots, unsent token of age 20 s | `aborted` | `aborted` | `aborted` | `aborted` |
+| The same, one minute after a restore | `aborted` | `aborted` | **`forgotten`** | `aborted` |
+
+With real processes, both attempts replied `forgotten` in the case of the symptom. Neither was kept, or run against the other tests.
+
+- The first fails the usual purpose of `RESOLVE`, a write in flight at a crash, in a cluster with right clocks and a constant retention. A horizon row does not record how long its tokens lasted,
+  so nothing shows that they outlasted the age. From the code, a slot move has the same effect, until the destination's bound has passed the horizon by the age and the margin.
+- The second leaves the wrong reply for horizon rows, which a restore, a slot move and the expiry index write. It also changes the third case.
+
+**Not built.** Each horizon row could also store a token time at which its tokens had expired, as the bound's deadline does. That should leave only the cost of the third case.
+It changes a row format, and with it backups, restores and slot moves.
 
 **Test.** `nodesim.TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention` is expected to fail.
