@@ -165,6 +165,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Replication and storage at 05be01f4](reviews/core-at-05be01f4.md)
 - [What the fixes after 05be01f4 cost together](reviews/cost-of-the-fixes-after-05be01f4.md)
 - [What the fixes cost on the booking workload](reviews/cost-of-the-fixes.md)
+- [Review of the sweep's conversion of deadlines, and of the test for phpredis's prefix](reviews/deadline-conversion-pass-and-prefix-guard.md)
 - [Review of the fixes of deadlines and clocks](reviews/deadlines-and-clocks.md)
 - [Review of deltas in slot moves, timed scripts and transactions of 8,192 keys](reviews/deltas-sampling-and-wide-transactions.md)
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
@@ -194,6 +195,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the order after `-UNKNOWN`](reviews/order-after-unknown.md)
 - [Review of the fixes of outages](reviews/outage-fixes.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
+- [Review of two fixes for late refusals](reviews/piece-window-and-expired-throttle.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
 - [Raised bounds and weak tests](reviews/raised-bounds.md)
 - [Review of the command registry, the range commands and the Lua runtime](reviews/registry-and-lua-runtime.md)

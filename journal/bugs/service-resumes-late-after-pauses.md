@@ -23,13 +23,14 @@ Seeds 56, 6248 and 6592 of the mixed load showed it, of eight with such a mix. S
 **Cause.** A key's window of pieces shrinks from 512 to 32 while its queue is 100 ms behind, and that was measured from the frontier. Under early votes, the frontier covers a site's own piece after one delay, and its decision takes two.
 In a trace at that site, the frontier was 160 ms old and the decided position 315 ms, and no pending piece was older than that. So a key whose pieces executed as soon as they were decided always counted as backlogged.
 
-**Fix.** The window uses `hasKeyBacklog`, like the other limits, which measures from the decided position.
+**Attempt, e3e7b881.** The window used `hasKeyBacklog`, like the other limits, which measures from the decided position. That ended these refusals.
 
-**Cost.** Under early votes, a real backlog shrinks the window up to a one-way delay later. Other commands are not affected.
+It was undone, because a real backlog then shrank the window a one-way delay later. In [its review](../reviews/piece-window-and-expired-throttle.md), bursts of 5,000 carts a second on one pair of keys
+got 2,063 `-UNKNOWN` under `leaderless`, and none without it. A needless refusal is the lesser bug, so this cause is open.
 
 ## A throttle from an old timeout
 
-With that fix, seed 11104 still refused two `MGET`s that were sent 2.0 s after the faults.
+With that attempt, seed 11104 still refused two `MGET`s that were sent 2.0 s after the faults.
 
 **Cause.** Commands from the time of the pause timed out 3 s after their dispatch, with `-OVERLOADED`. Each such reply started the node's throttle. That was dated at the dispatch, and so had already expired,
 but it refused commands until the next tick removed it. A pipeline that arrived meanwhile exceeded its credits.
@@ -43,12 +44,13 @@ I first left out that second part. A new throttle had seen no acceptance, so it 
 
 Under `auto`, with slow processors at one site between the pauses, 1 of 56 seeds still gave one connection three `-OVERLOADED` for commands that it sent 2.4 s after the faults. No lead was long there.
 The protocol clocks of that site's two nodes differed by about 100 ms, and its transactions on hot keys took up to 39 rounds of offers. I did not trace why. `TestServiceResumesAfterPausesAndSlowProcessors` is expected to fail in some seeds.
-It did not show in ten further seeds after the fix of the window, which are too few to tell.
+It did not show in ten further seeds with the attempt on the window, which are too few to tell.
 
-The two later fixes had under 100 seeds with a distant site, too few to exclude a third cause. So `TestServiceResumesAfterPausesWithADistantSite` is still an intermittent expected failure.
+With both later changes, seed 3096 of the mixed load still had one `MGET` refused, 2.2 s after the faults. I did not trace it.
+`TestServiceResumesAfterPausesWithADistantSite` is an intermittent expected failure.
 
 ## Tests
 
 `TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite` has a mutation for each cap. `TestServiceResumesAfterPausesOfAWholePartition` must now pass.
-`sim.TestUndecidedPiecesAreNoBacklogOfTheirKey` had 62 refusals in 200 transactions without any fault, and has none.
+`sim.TestUndecidedPiecesAreNoBacklogOfTheirKey` has 62 refusals in 200 transactions without any fault, and is expected to fail.
 `router.TestTimeoutOfAnOldCommandThrottlesNoBurst` failed before the fix of the throttle.

@@ -166,7 +166,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: an export kept an ended refund after `accept-time` | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | Regression: an export omitted live keys during a pending step | Fixed | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
 | An import dropped an unbound refund after `accept-time` | Fixed † | [accept-time-moves-absolute-deadline](accept-time-moves-absolute-deadline.md) |
-| A distant site refuses commands 2 s after pauses | Partly: two causes are fixed, and a third is not excluded | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
+| A distant site refuses commands 2 s after pauses | Partly: one cause is fixed, and the fix of another was undone | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
 | A salvage missed moving slots | Fixed | [salvage-misses-moving-slots](salvage-misses-moving-slots.md) |
 | Regression: a backup of cluster version 1 needed version 2 | Fixed | [refund-is-dropped](refund-is-dropped.md) |
 | phpredis reads a refusal as a missing key | Open; a fix was undone | [phpredis-reads-refusal-as-missing-key](phpredis-reads-refusal-as-missing-key.md) |
@@ -184,5 +184,5 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a `CHECK` of a suffix of the written key is refused | Open; the fix stays, since the old bug sold a seat twice | [check-of-a-suffix-key-is-refused](check-of-a-suffix-key-is-refused.md) |
 | Regression: ioredis without its name changed its master, and lost a `WATCH` | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | A pipeline of go-redis that is aligned to its buffer escapes a refusal | Open, as part of L6 | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
-| `RESOLVE` aborts a committed write after a reboot with clocks ahead | Open | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
+| `RESOLVE` aborts a committed write after a reboot with clocks ahead | Open; two fixes made it forget under right clocks | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
 | `RESOLVE` forgets new tokens after a restore across a step back | Open; a fix was unsafe | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |

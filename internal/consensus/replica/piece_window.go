@@ -12,7 +12,7 @@ import (
 const (
 	// InitialPieceWindow is the number of pieces by which those in flight may exceed those that have recently executed.
 	InitialPieceWindow = 512
-	// backloggedPieceWindow replaces it while the key's queue is over maxKeyBacklog behind the decided position.
+	// backloggedPieceWindow replaces it while the key's queue is over maxKeyBacklog behind the frontier.
 	backloggedPieceWindow = 32
 	maxKeyBacklog         = 100 * time.Millisecond
 	// targetKeyBacklog is added to the round for the period of recent executions, and so is the backlog under overload.
@@ -29,17 +29,16 @@ type pieceWindow struct {
 
 // exceedsPieceWindow reports whether a piece on keys must be refused.
 func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
-	for index, key := range keys {
+	backlogBound := order.Position{Epoch: r.positions.frontier.Epoch, Timestamp: r.positions.frontier.Timestamp.Add(-maxKeyBacklog)}
+	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
 		w := r.transactions.windows[key]
 		excessCount := w.inFlightCount - int(w.executedCount)
 		if excessCount < backloggedPieceWindow {
-			continue
+			return false
 		}
-		if excessCount > InitialPieceWindow || r.hasKeyBacklog(keys[index:index+1], maxKeyBacklog) {
-			return true
-		}
-	}
-	return false
+		queue := r.scheduler.keys.getQueue(key)
+		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].position.IsBefore(backlogBound)
+	})
 }
 
 // exceedsKeyBacklog reports whether a piece on keys must be refused because pieces on many keys wait for each other, which fills no
@@ -59,8 +58,7 @@ func (r *Replica) exceedsRemainingTime(q *request) bool {
 	return r.hasKeyBacklog(r.listAwaitedKeys(q), time.Duration(2*remainingFraction*float64(max(r.roundTimeout, minRoundTimeout))))
 }
 
-// hasKeyBacklog reports whether the queue of one of keys is more than limit behind the decided position. The frontier would be no measure:
-// under early votes, it covers a proposal up to a one-way delay before its decision.
+// hasKeyBacklog reports whether the queue of one of keys is more than limit behind the decided position.
 func (r *Replica) hasKeyBacklog(keys []order.KeyHash, limit time.Duration) bool {
 	bound := r.transactions.decided
 	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit)
