@@ -149,4 +149,4 @@ A model that reviewed the last change found that the latter is common if the siz
 
 Not built: input of a multiple of 32 KiB does not end a pipeline. That size is a client's setting, and a full-duplex client with such requests would again be refused after an outage.
 
-**Tests.** `server.TestRefusedWriteStopsLaterWritesOfAResendablePipeline`, `TestRefusedCartStopsLaterWritesOfEachOfItsSlots` and `TestRefusalStopsWriteWhoseRequestIsIncomplete`.
+**Tests.** `server.TestRefusedWriteStopsLaterWritesOfAResendablePipeline`, `TestRefusedCartStopsLaterWritesOfEachOfItsSlots` and `TestRefusalStopsWriteWhoseRequestIsIncomplete`. `TestRefusalStopsGoRedisWriteAfterAFlushBetweenRequests` is expected to fail.

@@ -1,13 +1,17 @@
 package server
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // startSheddingServer returns a server that sheds its first command on the slot of key.
@@ -78,6 +82,42 @@ func TestRefusalEndsForGoRedisWhileARequestIsInFlight(t *testing.T) {
 		finishFirstRead(replyOK)
 		client.expectReplies("NOQUORUM ...", "OK", expected, "OK")
 	}
+}
+
+// go-redis flushes a pipeline every 32 KiB, and so between two requests if their size divides that.
+func TestRefusalStopsGoRedisWriteAfterAFlushBetweenRequests(t *testing.T) {
+	const flushBytes, requestBytes = 32 << 10, 128
+	pendingReads := make(chan func([]byte), 1)
+	client := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		switch {
+		case operation.Kind != command.KindWrite:
+			pendingReads <- done
+		case bytes.Contains(operation.Payload, []byte("sold")):
+			done(replyOK)
+		default:
+			done(router.ReplyNoQuorum.Data)
+		}
+	})).connectLibrary("go-redis")
+	var lines []string
+	for index := range flushBytes/requestBytes - 1 {
+		lines = append(lines, fmt.Sprintf("ONCE held%03d SET seat %075d", index, index))
+	}
+	firstFlush := encodeCommands(append(lines, "GET "+strings.Repeat("k", 107))...)
+	if len(firstFlush) != flushBytes {
+		t.Fatalf("the first flush has %d bytes, expected %d", len(firstFlush), flushBytes)
+	}
+	client.sendBytes(firstFlush)
+	finishFirstRead := <-pendingReads
+	client.sendCommands("ONCE sold SET seat sold", "GET second")
+	(<-pendingReads)(replyOK)
+	finishFirstRead(replyOK)
+	client.expectReplies(append(slices.Repeat([]string{"NOQUORUM ..."}, len(lines)), "OK")...)
+	knownissue.ExpectFailure(t, func() error {
+		if reply := client.readReply(); !strings.HasPrefix(reply, "NOQUORUM ") {
+			return fmt.Errorf("the write after the flush replied %q; expected the NOQUORUM of its pipeline's earlier writes", reply)
+		}
+		return nil
+	})
 }
 
 func TestErrorOfAScriptStopsNoLaterWrite(t *testing.T) {
