@@ -40,6 +40,10 @@ Each of its commands has its keys extracted and hashed once more. None of that w
 and overwrote a newer value in 5 of 30 transactions. From cluster version 2, that connection gets the master of all ioredis clients, at a client address too (`server.TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress`).
 So those clients share one node, and their master can change once at the finalization.
 
+**Open regression,** found by a model that reviewed that fix. The change of master also hits a client with a fixed source address at a client address, which the finalization did not move before.
+With a reload between `WATCH` and `EXEC`, 6 of 8 such clients overwrote a newer value, in two runs. None did without the finalization, or without the fix. `server.TestFinalizationKeepsMasterOfUnnamedIoredisAtClientAddress` is expected to fail.
+A trial build that applied the rule only at shard addresses passed both scenarios. It leaves a varying source address at a client address as in the fourth release, where 3 to 8 of about 30 transactions lost their `WATCH`.
+
 **What remains.** A client with a handshake keeps several masters if it has them from before the finalization, from its configuration, or from another connection that sent none.
 node-redis with RESP2 and `disableClientInfo` only in `rootNodes` reordered 29 of 30 pipelines. That case of `TestPipelineKeepsOrderOfCartAndLaterWriteAtShardAddress` is expected to fail.
 

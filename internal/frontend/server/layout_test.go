@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -191,6 +192,24 @@ func TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress(t *testing.T) {
 			t.Errorf("with isShard %v, 64 hosts are shown %d masters, expected 1", isShard, masterCount)
 		}
 	}
+}
+
+func TestFinalizationKeepsMasterOfUnnamedIoredisAtClientAddress(t *testing.T) {
+	server := &Server{}
+	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
+	knownissue.ExpectFailure(t, func() error {
+		for hostIndex := range byte(64) {
+			client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)})}
+			client.identity.name = ioredisTopologyConnectionName
+			testutil.SetClusterVersion(t, 1)
+			expectedID := client.listMasters()[0].id
+			testutil.SetClusterVersion(t, 2)
+			if masterID := client.listMasters()[0].id; masterID != expectedID {
+				return fmt.Errorf("in cluster version 2, host %d is shown the master %s, expected %s as in version 1", hostIndex, masterID, expectedID)
+			}
+		}
+		return nil
+	})
 }
 
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {
