@@ -187,6 +187,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
+- [Review of the master of ioredis without its library name](reviews/master-of-unnamed-ioredis.md)
 - [Test of the fixes for missing pages, restore versions, digest ties and mappings](reviews/missing-pages-and-restore-versions.md)
 - [The full load on separate machines](reviews/mission-load-on-machines.md)
 - [Following the operations guide](reviews/operations-walk-through.md)

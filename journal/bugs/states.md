@@ -25,7 +25,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | C5 | Fixed | [blocking-read-of-long-key-hangs](blocking-read-of-long-key-hangs.md) |  |
 | C6 | Fixed | [inputs-fill-disks](inputs-fill-disks.md) |  |
 | C7 | Fixed † | [cached-scripts-exceed-memory](cached-scripts-exceed-memory.md), [blocked-readers-exceed-memory](blocked-readers-exceed-memory.md), [exchange-caches-exceed-memory](exchange-caches-exceed-memory.md), [empty-elements-evade-reply-limit](empty-elements-evade-reply-limit.md), [varied-token-retention-exceeds-memory](varied-token-retention-exceeds-memory.md), [small-rows-exceed-cache](small-rows-exceed-cache.md) |  |
-| W1 | Fixed | [reads-across-partitions-were-no-snapshot](reads-across-partitions-were-no-snapshot.md) |  |
+| W1 | Fixed | [reads-across-partitions-were-no-snapshot](reads-across-partitions-were-no-snapshot.md) | One script now gets refusals, and no verdict: see the last finds |
 | W2 | Fixed | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) | It caused a new delay, below |
 | W3 | Fixed † | [limit-error-leaves-token-open](limit-error-leaves-token-open.md), [restore-keeps-tokens-of-absent-writes](restore-keeps-tokens-of-absent-writes.md) |  |
 | W4 | Fixed | [documented-recipes-go-wrong](documented-recipes-go-wrong.md) |  |
@@ -186,3 +186,6 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A pipeline of go-redis that is aligned to its buffer escapes a refusal | Open, as part of L6 | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
 | `RESOLVE` aborts a committed write after a reboot with clocks ahead | Open; two fixes made it forget under right clocks | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
 | `RESOLVE` forgets new tokens after a restore across a step back | Open; a fix was unsafe | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
+| Regression: the finalization moves ioredis without its name, which loses a `WATCH` once | Open; the fix stays, since the old loss recurred | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
+| Regression: a node with an open interval refuses an `MGET` of an expired cart | Open; the fix stays, since the old bug ended holds early | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
+| Regression: a burst of carts got `-UNKNOWN` under `leaderless` | Fixed by undoing its cause | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |

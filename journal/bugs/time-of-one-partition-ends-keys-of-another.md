@@ -47,8 +47,13 @@ So only a refusal is right in both cases. Each fix applies while two lower ends 
 
 The two tests on whole nodes had expected the hold in the first reply, which is wrong if the later time is the right one. They now require the refusal, and the hold once the tombstone is cleared.
 
-**Cost.** By reading, these refusals also occur if a minority of clocks that are behind keeps only one interval open, which rule T1 tolerates. A resize then waits until the clocks are repaired or the other nodes run.
+**Cost.** These refusals also occur if a minority of clocks that are behind keeps only one interval open, which rule T1 tolerates. A resize then waits until the clocks are repaired or the other nodes run.
 A transaction or `KEYS` is refused only while it names both a key with such a tombstone, which normally lasts 3 s, and a key with an earlier deadline. Each loaded key costs one more comparison.
+
+The script `mget_sees_partly_expired_cart` of row W1 has such a node: it reboots 5 s behind while one of its links is cut. In two runs, 30 and 26 of its 40 `MGET`s were refused, and none showed half of a cart.
+It needs 20 answers, so it now ends without a verdict; its variant `TRIGGER=step` passes. The fix stays, since the old bug ended holds early.
+Expiring only a key whose deadline equals the tombstone would answer these reads, but that key's own tombstone would then carry the wrong time into its partition. It was not built.
+`TestExpiredCartIsReadAtNodeWithLateClockAndCutLink` is expected to fail.
 
 ## What remains
 

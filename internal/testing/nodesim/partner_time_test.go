@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // In these tests the slot of {b} is in partition 0, whose clocks are right, and that of {a} in partition 1, which is two hours ahead.
@@ -91,5 +93,33 @@ func TestKeysListsHoldsInOpenIntervalWhileAnotherPartitionIsAhead(t *testing.T) 
 		p.requireFirstReply(m, unknownTimeReply, "KEYS", "*seat")
 		time.Sleep(settlingDuration)
 		p.requireFirstReply(m, "[{b}seat]", "KEYS", "*seat")
+	})
+}
+
+// The rebooted node hears only one right clock, so its interval is open. The other sites know the time.
+func TestExpiredCartIsReadAtNodeWithLateClockAndCutLink(t *testing.T) {
+	runOnEquidistantSites(t, 10*time.Millisecond, func(t *testing.T, p procedure) {
+		time.Sleep(7 * time.Second) // The stored time bound then does not refute the wrong clock.
+		p.setFirstSiteLinkCut(2, true)
+		late, reader := p.Sites[0][1], p.Sites[0][0]
+		late.PowerOff()
+		late.SetClockSkew(-5 * time.Second)
+		late.Start()
+		time.Sleep(6 * time.Second)
+		const holdScript = "for _, key in ipairs(KEYS) do redis.call('SET', key, 'held', 'PX', 200) end return 1"
+		var violation error
+		for index := range 40 { // The sweep of another site often precedes the MGET.
+			firstKey, secondKey := fmt.Sprint("{b}seat", index), fmt.Sprint("{a}seat", index)
+			p.requireFirstReply(p.Sites[1][0], "1", "EVAL", holdScript, 2, firstKey, secondKey)
+			for p.runCommand(reader, "GET", firstKey) == "held" {
+				time.Sleep(time.Millisecond)
+			}
+			if reply := p.runCommand(reader, "MGET", firstKey, secondKey); reply == "[<nil> held]" {
+				t.Fatalf("MGET replies %q, which is half of a cart", reply)
+			} else if reply != "[<nil> <nil>]" {
+				violation = fmt.Errorf("MGET replies %q; expected two nulls", reply)
+			}
+		}
+		knownissue.ExpectFailure(t, func() error { return violation })
 	})
 }
