@@ -576,6 +576,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)
 - [A stalling replica kept serving under `auto`](bugs/stalling-replica-keeps-serving.md)
 - [A node rewrote its whole store without end](bugs/starved-manual-compaction.md)
+- [The round `starved-overload` could end without a refusal before compilation](bugs/starved-overload-refuses-no-malformed-write.md)
 - [The state of every bug known at 05be01f4, and of later finds](bugs/states.md)
 - [`status` exited 0 while a replica was halted](bugs/status-hides-halted-replica.md)
 - [`status` succeeded although replicas differed, and called lost disks "catching up"](bugs/status-misreports-replicas.md)

@@ -59,7 +59,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | R4 | Partly † | [parts-of-libraries-fail](parts-of-libraries-fail.md) | Three calls need a new feature or a change of their library, and workers exit during an outage |
 | R5 | Fixed † | [documented-recipes-go-wrong](documented-recipes-go-wrong.md), [stream-entry-at-its-limit-is-refused](stream-entry-at-its-limit-is-refused.md), [limits-refuse-documented-commands](limits-refuse-documented-commands.md) |  |
 | R6 | Fixed † | [status-page-is-untrue](status-page-is-untrue.md) |  |
-| T1 | Partly | [slow-replica-refuses-healthy-sites](slow-replica-refuses-healthy-sites.md), [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) | Seed 21 passes whole at 8e6ee16e. Seed 31 and a new one have had no whole run. The 41 closed connections of an earlier run did not recur, and their cause is unknown |
+| T1 | Partly | [slow-replica-refuses-healthy-sites](slow-replica-refuses-healthy-sites.md), [slot-move-refuses-preliminary-read](slot-move-refuses-preliminary-read.md) | Seed 21 passes whole at 8e6ee16e. Seed 31 has [no whole pass](starved-overload-refuses-no-malformed-write.md). The 41 closed connections of an earlier run did not recur, and their cause is unknown |
 | T2 | Fixed | [raised-bounds](../reviews/raised-bounds.md), [front-end-fixes](../reviews/front-end-fixes.md) | The retries are gone. The error that they hid did not recur |
 | T3 | Fixed | [raised-bounds](../reviews/raised-bounds.md) | The bounds were confirmed by reading |
 | T4 | Fixed | [front-end-fixes](../reviews/front-end-fixes.md), [deadlines-and-clocks](../reviews/deadlines-and-clocks.md) |  |

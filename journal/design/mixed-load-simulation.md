@@ -85,3 +85,8 @@ A build overlay does not reach the probe of `test/cost`: with one, and then with
   They did, [in the lead of pieces](../bugs/service-resumes-late-after-pauses.md).
 
 Only the overwritten write has been [reproduced on real processes](../bugs/unknown-write-follows-earlier-epoch.md).
+
+## New seeds
+
+At 8f7c85cb, 513 of the seeds 3001 to 3514 passed. Seed 3096 had [one late refusal](../bugs/service-resumes-late-after-pauses.md#what-remains), and none had a wrong answer.
+That commit had a change of the window of pieces that was then undone, so more seeds have such refusals now.

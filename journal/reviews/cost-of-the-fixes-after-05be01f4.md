@@ -6,6 +6,28 @@ Seven nodes and the generator on an otherwise idle machine of 32 AMD EPYC cores,
 scripts/bench-local.sh '' --workload workloads/booking.json --scale 0.2 --keys 1000000 --preload --duration 30s --warmup 5s
 ```
 
+| | 05be01f4 | aa3fcb6a, with all fixes |
+| --- | --- | --- |
+| Writes, mean floors | 1.148, 1.146, 1.141 | 1.146, 1.147, 1.145 |
+| Writes, p99 floors | 1.407, 1.395, 1.393 | 1.393, 1.398, 1.396 |
+| Reads of shows, mean floors | 1.09, 1.09, 1.08 | 1.09, 1.09, 1.08 |
+| CPU seconds per 1,000 writes | 0.249, 0.229, 0.213 | 0.237, 0.246, 0.227 |
+
+No difference exceeds the range of the runs. These have no fault, script or backup.
+
+With two nodes a site and `--scale 0.1 --cart-share 0.1 --keys 200000` for 20 s, carts cost more. c598d8d6 has every fix that delays them.
+
+| | 05be01f4 | c598d8d6 |
+| --- | --- | --- |
+| Refused carts, mean floors | 1.20, 1.19, 1.20 | 1.22, 1.21, 1.22 |
+| Their p99 | 1.41, 1.39, 1.40 | 1.44, 1.43, 1.44 |
+| Other writes, mean floors | 1.11, 1.11, 1.11 | 1.11, 1.11, 1.11 |
+| CPU seconds per 1,000 writes | 0.550, 0.515, 0.535 | 0.563, 0.558, 0.557 |
+
+So a cart takes about 0.02 floors longer, and that load about 4% more processor time. The row of granted carts was cut from the output.
+
+## From 05be01f4 to b9a63067
+
 | Floors | 05be01f4 | b9a63067 |
 | --- | --- | --- |
 | Writes, mean | 1.149, 1.142, 1.144 | 1.145, 1.139, 1.148 |
