@@ -15,6 +15,8 @@ TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 32 ? 8 : 
 TEST_PACKAGES = $$(go list ./... | grep -v '/nodesim$$')
 # The tests of these packages saturate every core, so they do not run beside the clusters of other packages.
 CPU_BOUND_PATTERN := /internal/(command|testing/sim)(/|$$)
+# This package has the most clusters, and forbids the refusals with which a node answers a lack of processors. So it runs alone.
+FAULTS_PATTERN := /test/faults$$
 
 .PHONY: build packages profile test test-all simulation mutations lint linter etcd-bench demo clean
 
@@ -44,7 +46,8 @@ test:
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test-all: $(if $(filter Linux,$(shell uname)),simulation)
 	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -E '$(CPU_BOUND_PATTERN)')
-	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -Ev '$(CPU_BOUND_PATTERN)')
+	go test -count=1 -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -E '$(FAULTS_PATTERN)')
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(printf '%s\n' $(TEST_PACKAGES) | grep -Ev '$(CPU_BOUND_PATTERN)|$(FAULTS_PATTERN)')
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Runs whole nodes in simulated time, on a runtime that replays a seed exactly unless TEST_FLAGS has -race. It needs Linux.

@@ -91,3 +91,8 @@ At 8e6ee16e it passed 6 of 6 runs on 11 cores, beside three other fault tests. `
 
 A reviewer found that each changed read searched its whole chain under the router's lock, so 20,000 pipelined `MGET`s stalled their node for up to 2.2 s. A read now caches its merged read.
 `router.TestChangedReadsBehindAMergedReadAllocateLinearMemory` shows that.
+
+## The slot migration test on a contended host
+
+At fb3b5407, `TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` failed a full CI run with one `-OVERLOADED` in round 22. Its 12 nodes ran beside seven other packages, while the host withheld about half of the processors' time.
+I did not trace which limit refused the command. The test is unchanged. `make test-all` now runs `test/faults` without other packages, which gives its clusters more of the processors and does not remove that sensitivity.
