@@ -63,3 +63,6 @@ So why the offer was late in that run is unknown. Rule X1 delays it until the ea
 A run at b3eae2bc, on five cores of which one also ran a compiler, had 33 violations with local reads. In the one round that was examined, transactions on hot keys already took 2 s before two sites were paused.
 With the failover, the writes behind them got `-UNKNOWN`, and reads `-NOQUORUM`. That matches the [backlog of row O4](carts-get-noquorum-with-a-majority.md#what-remains), which has expected failures.
 In a rolling restart of that run, replicas stood by as slow, and healthy sites had errors too. Those are not traced.
+
+A run with the code of aa3fcb6a, on eight cores beside the tests of CI, had 51 violations without local reads, and none with them. The three printed ones were sent to one node of Singapore 0.2 s before Tokyo and Mumbai were paused.
+A write got `-UNKNOWN` after 3.2 s, and the commands behind it `-NOQUORUM`. No other promise was violated. It is not traced.
