@@ -13,7 +13,7 @@ var storageMutations = []mutation{
 		"storage/datadir.TestEarlierQuarantinedCopyIsKeptWithoutRedundancy"},
 	{"repair: a malformed store is deleted without a majority", "partition/replicaset/replicas.go",
 		" || s.isMalformedStoreKept(v, id)", "",
-		"backup.TestSalvageHasOtherKeysIfEveryReplicaLacksAPage"},
+		"backup.TestMalformedStoreIsReplacedOnceAMajorityReturns"},
 	{"start: an existing directory needs a readable parent", "platform/diskfile/diskfile.go",
 		"case !errors.Is(err, fs.ErrPermission):", "case statError == nil || !errors.Is(err, fs.ErrPermission):",
 		"platform/diskfile.TestUnreadableParentAllowsOnlyExistingDirectory"},

@@ -82,3 +82,13 @@ func TestImportAfterAcceptedStepKeepsUnboundRefundThatOutlastsItsCounter(t *test
 	d.importKeys([]rowformat.Key{hold}, command.CounterDeadline{Counter: []byte("{e}stock"), DeadlineMilliseconds: counterDeadline})
 	d.runScript("advance 4s \n sweep \n GET {e}stock => 4")
 }
+
+func TestRebasedSnapshotHasEndedCounterBeforeTheSweep(t *testing.T) {
+	d := newDatabase(t)
+	d.runScript("SET stock 8 EXAT 2000000100")
+	d.unixOffset = time.Hour
+	counter := rowformat.ScanRecord(rowformat.RebaseDeadlines(d.state, d.getInterval()), []byte("stock"))
+	if expected := int64(1999996500000); int64(counter.Deadline) != expected {
+		t.Errorf("Deadline is %d; expected the cluster time %d", counter.Deadline, expected)
+	}
+}

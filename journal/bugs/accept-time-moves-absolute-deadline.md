@@ -37,6 +37,7 @@ A model that tested the operator's tools found two regressions of this fix at 78
 | While most wall clocks were a day ahead, an export omitted a key that the cluster still served | It judged the key's Unix time by a clock that included the pending step | `nodesim.TestExportDuringPendingStepHasKeyWithAbsoluteDeadline` |
 | After an accepted step, an import dropped an unbound refund that outlasts its counter | It compared the hold's cluster time with the counter's Unix time | `command.TestImportAfterAcceptedStepKeepsUnboundRefundThatOutlastsItsCounter` |
 
+The sweep's later conversion precedes that test's export, so the mutation uses `command.TestRebasedSnapshotHasEndedCounterBeforeTheSweep`.
 Backups, exports and replays now read one converted view of their snapshot, `rowformat.RebaseDeadlines`. The fix of the import changes execution, so it needs cluster version 2.
 
 Cost: if the pending step is right, an export has the keys that only this step ends, with their remaining time in the cluster. No reader can tell the two cases apart before `accept-time`.
