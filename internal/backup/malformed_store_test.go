@@ -91,6 +91,9 @@ func TestMalformedStoreIsReplacedOnceAMajorityReturns(t *testing.T) {
 		}
 		return nil
 	})
+	time.Sleep(2 * time.Second) // The node removes unused data after it has stopped the replica.
+	_, statError := os.Stat(storeDirectory)
+	testutil.RequireNoError(t, statError)
 	c.ApplyFault("start", "site1")
 	waitUntil(t, func() error {
 		_, err := os.Stat(storeDirectory + ".damaged")
