@@ -54,12 +54,16 @@ func (c *testCluster) expectOpenInterval(nodeIndex int) {
 }
 
 // expectRemainingTime checks that key expires within maxRemaining, and not more than ten minutes before that.
-func (c *testCluster) expectRemainingTime(key string, maxRemaining time.Duration) {
+// It runs setCommands after each failed read. Under an open interval only the process that set a relative deadline
+// reports it (rule T14), and a node forwards its clients' writes to another site while its replica does not serve.
+func (c *testCluster) expectRemainingTime(key string, maxRemaining time.Duration, setCommands ...[]any) {
 	c.t.Helper()
 	client := c.connectClient()
 	var remaining time.Duration
 	waitUntil(c.t, func() (err error) {
-		remaining, err = client.PTTL(c.t.Context(), key).Result()
+		if remaining, err = client.PTTL(c.t.Context(), key).Result(); err != nil {
+			c.runCommands(setCommands...)
+		}
 		return err
 	})
 	if remaining > maxRemaining || remaining < maxRemaining-10*time.Minute {
@@ -82,11 +86,12 @@ func checkTransferredDeadlines(t *testing.T, isOpen bool) {
 		t.Run(skew, func(t *testing.T) {
 			source, target := startSkewedCluster(t, 1, skew, isOpen), startCluster(t, 1)
 			deadline := time.Now().Add(time.Hour).UnixMilli()
-			source.runCommands([]any{"SET", "absolute", 1, "PXAT", deadline}, []any{"SET", "relative", 1, "EX", 3600}, []any{"ONCE", "order", "INCR", "orders"})
+			setRelative := []any{"SET", "relative", 1, "EX", 3600}
+			source.runCommands([]any{"SET", "absolute", 1, "PXAT", deadline}, setRelative, []any{"ONCE", "order", "INCR", "orders"})
 			source.runCommands([]any{"SET", "{e}stock", 97}, []any{"SET", "{e}long", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}long", "{e}stock", 1},
 				[]any{"SET", "{e}short", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}short", "{e}stock", 3})
 			source.runCommands([]any{"PEXPIREAT", "{e}short", time.Now().Add(2 * time.Second).UnixMilli()})
-			source.expectRemainingTime("relative", time.Hour)
+			source.expectRemainingTime("relative", time.Hour, setRelative)
 			if isOpen {
 				source.expectOpenInterval(2)
 			}
