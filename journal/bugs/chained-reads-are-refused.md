@@ -71,7 +71,7 @@ That was with a bound of 16. With three copies on six cores beside a whole CI ru
 **Cost.** A write behind a long chain waits for one or two merged reads, each of a round trip. A changed read behind a merged one waits for its reply.
 On long links that [can refuse the write](write-behind-long-chain-is-refused.md).
 
-**What it does not cover.** A pipeline that is held from its first reads on, or in which another command follows each write, still becomes a chain. So does one of writes, such as `MSET`s.
+**What it does not cover.** A pipeline in which another command follows each write still becomes a chain. So does one of writes, such as `MSET`s.
 
 **Tests.** `nodesim.TestPipelinedChainOfReadsAndWritesGetsNoError` now requires 600 pairs. Those of `router/spanning_chain_test.go` cover the parts, with five mutations.
 
@@ -95,4 +95,26 @@ A reviewer found that each changed read searched its whole chain under the route
 ## The slot migration test on a contended host
 
 At fb3b5407, `TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` failed a full CI run with one `-OVERLOADED` in round 22. Its 12 nodes ran beside seven other packages, while the host withheld about half of the processors' time.
-I did not trace which limit refused the command. The test is unchanged. `make test-all` now runs `test/faults` without other packages, which gives its clusters more of the processors and does not remove that sensitivity.
+That run was not traced. The test is unchanged. `make test-all` now runs `test/faults` without other packages, which gives its clusters more of the processors and does not remove that sensitivity.
+
+## A chain that is held from its first reads
+
+**Fixed.** **Found by** a model that ran that test with a trace of every refusal and transaction, while each node was stopped for 15% of the time, in pauses of at most 150 ms.
+
+**Symptom.** One of four runs got `-OVERLOADED` in round 38, with no change of live sites. That pipeline had become 162 transactions, where the others had at most 30. This fits the failure in CI, of which no trace exists.
+
+**Cause.** A slot of the first `MGET` moved while the node was still reading the pipeline. The next `MGET` shared a key with it and was held, and so was each later command.
+A held read is in no chain, so none was merged, and the end of the hold started each as a transaction. They executed one after another, and those that the next move had returned were refused 1.9 s after their arrival.
+
+**Fix.** `holdSpanningRead` holds the ninth such read of a hold as a merged read, so the commands behind it join its chain. No message changes.
+
+Three clients sent pipelines of 400 pairs during a slot move, slowly at first, and with a key of most batches in the first `MGET`. Each node was stopped for 10% of the time:
+
+| | Pipelines with a refusal | Most held transactions that a node started within 0.1 s |
+| --- | --- | --- |
+| Before | 4 of 295 | 374 |
+| After | 0 of 316 | 22 |
+
+**Cost.** A write behind over eight held reads of several partitions waits for one or two merged reads, as it does without a hold.
+
+**Test.** `router.TestChainThatIsHeldFromItsFirstReadIsMerged`, with a mutation.

@@ -30,6 +30,8 @@ type hold struct {
 	hasLostPiece bool
 	// expiredCount is the number of tasks that have expired. keys still has theirs.
 	expiredCount int
+	// spanningReadCount is the number of calls of holdSpanningRead that have added a task.
+	spanningReadCount int
 }
 
 // getOvertakenReply returns the refusal of an operation of h that has lost its order.

@@ -46,6 +46,17 @@ func (c *core) isLongChain(reads []*spanningRead) bool {
 	return false
 }
 
+// holdSpanningRead holds a new read, which then runs as a transaction. Beyond maxChainLength in one hold it is held
+// as a merged read, so that the operations behind it join its chain instead of the hold.
+func (c *core) holdSpanningRead(read *spanningRead) {
+	if h := c.holds[read.session]; h == nil || h.spanningReadCount < maxChainLength {
+		c.holdTask(read.session, &read.task)
+		c.holds[read.session].spanningReadCount++
+	} else if c.registerRead(read); !c.mergeReads([]*spanningRead{read}) {
+		c.repeatConnectedReads(read)
+	}
+}
+
 // repeatChangedRead repeats read, whose watch has failed or which is a deferred write, and those that it is ordered with.
 func (c *core) repeatChangedRead(read *spanningRead) {
 	var connected []*spanningRead

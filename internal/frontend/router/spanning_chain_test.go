@@ -149,6 +149,36 @@ func TestReadBehindAHeldOperationExtendsAChain(t *testing.T) {
 	s.expectSent("0:a=1", "[0:ba]", "[1:d]")
 }
 
+func TestChainThatIsHeldFromItsFirstReadIsMerged(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1")
+	s.expectSent("1:a=1")
+	s.mergeTable(moveKey("a", 0))
+	s.submitLines(slices.Repeat([]string{"EXISTS a d"}, maxChainLength)...)
+	s.submitLines("EXISTS d b", "SET d 2")
+	s.submitLines(slices.Repeat([]string{"EXISTS b a"}, chainLength)...)
+	s.submitLines("SET a 3")
+	s.expectSent()
+	s.refuseAsMoved(0)
+	s.expectSent(slices.Concat([]string{"0:a=1"}, slices.Repeat([]string{"[0:a]", "[1:d]"}, maxChainLength), []string{"[0:b]", "[1:d]"})...)
+	answerRange := func(first, end int, reply string) {
+		for index := first; index < end; index++ {
+			s.answerSent(index, reply)
+		}
+	}
+	answerRange(1, len(s.sent)-2, ":1\r\n")
+	s.expectSent()
+	answerRange(len(s.sent)-2, len(s.sent), "*1\r\n:0\r\n")
+	s.expectSent("1:d=2", "0:ba")
+	s.answerSent(len(s.sent)-2, "+OK\r\n")
+	s.answerSent(len(s.sent)-1, formatChainReply())
+	s.expectSent("0:a=3")
+	s.answerSent(len(s.sent)-1, "+OK\r\n")
+	s.expectReply("EXISTS d b", ":0")
+	s.expectReply("EXISTS b a", ":1")
+	s.expectIdle()
+}
+
 // A search of the whole chain allocates in proportion to its length. One for each changed read would stall the router.
 func TestChangedReadsBehindAMergedReadAllocateLinearMemory(t *testing.T) {
 	const readCount, maxBytesPerRead = 2000, 4096

@@ -40,7 +40,7 @@ type spanningRead struct {
 
 func (c *core) startSpanningRead(read *spanningRead) {
 	if !c.areOwnersKnown(read.parts) || c.holds[read.session].conflictsWith(&read.operation) {
-		c.holdTask(read.session, &read.task)
+		c.holdSpanningRead(read)
 		return
 	}
 	c.registerRead(read)
