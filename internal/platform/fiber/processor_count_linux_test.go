@@ -16,6 +16,25 @@ import (
 
 const resizedChildVariable = "ONETRIP_TEST_RESIZED_CHILD"
 
+// setProcessAffinity returns once every listed thread has the affinity allowed. A thread that starts during a pass
+// can inherit the previous one. The main thread is last, since readProcessorLimits takes its affinity for that of all.
+func setProcessAffinity(t *testing.T, allowed *unix.CPUSet) {
+	for hasChanged := true; hasChanged; {
+		threads, err := os.ReadDir("/proc/self/task")
+		testutil.RequireNoError(t, err)
+		hasChanged = false
+		for _, thread := range threads {
+			var current unix.CPUSet
+			id, _ := strconv.Atoi(thread.Name())
+			if testutil.RequireNoError(t, unix.SchedGetaffinity(id, &current)); current != *allowed && id != os.Getpid() {
+				testutil.RequireNoError(t, unix.SchedSetaffinity(id, allowed))
+				hasChanged = true
+			}
+		}
+	}
+	testutil.RequireNoError(t, unix.SchedSetaffinity(os.Getpid(), allowed))
+}
+
 // printProcessorCounts prints GOMAXPROCS before and after it restricts the process to one CPU.
 func printProcessorCounts(t *testing.T) {
 	runtime.SetDefaultGOMAXPROCS() // Package testing has turned off the automatic updates.
@@ -26,13 +45,8 @@ func printProcessorCounts(t *testing.T) {
 	for index := 0; allowed.Count() > 1; index++ {
 		allowed.Clear(index)
 	}
-	threads, err := os.ReadDir("/proc/self/task")
-	testutil.RequireNoError(t, err)
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		testutil.RequireNoError(t, unix.SchedSetaffinity(id, &allowed))
-	}
 	for attempt := 0; attempt < 100 && runtime.GOMAXPROCS(0) != 2; attempt++ { // The scheduler reads the limits once a second.
+		setProcessAffinity(t, &allowed)
 		time.Sleep(100 * time.Millisecond)
 	}
 	fmt.Println(initialCount, runtime.GOMAXPROCS(0))
