@@ -256,7 +256,7 @@ var clockStepMutations = []mutation{
 		"network/clock.TestSnapshotIsNotConfirmedByWrongClockOnceIntervalOpens"},
 	{"sweep: a coordinator with an open interval keeps its role", "partition/sweep.go",
 		"if !p.options.Monitor.ReadInterval().HasAgreedPeer {", "if true {",
-		"partition.TestCoordinatorWithoutAgreedTimeResigns"},
+		"partition.TestSweeperRequestsResignationOnlyIfAPeerHasAgreedTime"},
 	{"rule S11: the sweep judges tokens by the lower end", "storage/statemachine/sweep.go",
 		"now.Add(-s.tokenDelay)", "now",
 		"testing/nodesim.TestRebootWithClocksAheadRepeatsNoToken"},

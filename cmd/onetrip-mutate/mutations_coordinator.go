@@ -22,7 +22,7 @@ var coordinatorMutations = []mutation{
 		"partition.TestWatchdogResignsOnlyWhileCoordinatorIsBlocked"},
 	{"coordinator: a blocked planner is not detected", "partition/planner.go",
 		"defer p.StopWatchdog(watchdog)", "p.StopWatchdog(watchdog)",
-		"partition.TestCoordinatorWithFaultyPlannerIsReplaced"},
+		"partition.TestOnlyBlockedPlannerRequestsResignation"},
 	{"coordinator: a blocked slot migration is not detected", "cluster/migrator/migrator.go",
 		"context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })", "source.StopWatchdog(watchdog)",
 		"node.TestJobFinishesAtNextCoordinator"},

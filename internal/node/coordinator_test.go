@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,12 +9,14 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
@@ -22,9 +25,25 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// startNodes runs and bootstraps three sites with two partitions, and returns the second site's node. Site 0 is the
-// first coordinator. While it coordinates partition 0, faultyHandler serves faultyMethod at every node.
-func startNodes(t *testing.T, faultyMethod rpc.Method, faultyHandler rpc.Handler) *node {
+// resignationDetector is the log of a node. It stores site in resignedSite if the node's watchdog of jobName is the
+// first that asks for another coordinator of partition 0.
+type resignationDetector struct {
+	jobName      string
+	site         knowledge.Site
+	resignedSite *atomic.Pointer[knowledge.Site]
+}
+
+func (d resignationDetector) Write(record []byte) (int, error) {
+	if bytes.Contains(record, []byte(`asking for another coordinator" partition=0 job=`+d.jobName)) {
+		d.resignedSite.CompareAndSwap(nil, &d.site)
+	}
+	return len(record), nil
+}
+
+// startNodes runs and bootstraps three sites with two partitions, and returns the second site's node.
+// faultyHandler serves faultyMethod at every node until the watchdog of jobName has made a site resign, and another
+// coordinates partition 0. So a change of the coordinator after a stall of the test's process does not end the fault.
+func startNodes(t *testing.T, jobName string, faultyMethod rpc.Method, faultyHandler rpc.Handler) *node {
 	network := transporttest.NewNetwork(t, 3, 1, 2*time.Millisecond)
 	cluster := network.Cluster
 	cluster.Scheme, cluster.PartitionCount, cluster.CacheBytes, cluster.StaleReadLimit = "advance-close", 2, 8<<20, time.Second
@@ -39,14 +58,16 @@ func startNodes(t *testing.T, faultyMethod rpc.Method, faultyHandler rpc.Handler
 			listeners[index][kind], *address = listener, listener.Addr().String()
 		}
 	}
+	var resignedSite atomic.Pointer[knowledge.Site]
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for index := range nodes {
-		n, err := openNode(Host{}, cluster, config.NodeID(index), accesscontrol.Credentials{}, slog.New(slog.DiscardHandler))
+		logger := slog.New(slog.NewTextHandler(resignationDetector{jobName, knowledge.Site(index), &resignedSite}, nil))
+		n, err := openNode(Host{}, cluster, config.NodeID(index), accesscontrol.Credentials{}, logger)
 		testutil.RequireNoError(t, err)
 		handler := n.calls.Handlers[faultyMethod]
 		n.calls.Handlers[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {
-			if n.views.GetPartitions()[0].GetStatus().Configuration.Coordinator == 0 {
+			if site := resignedSite.Load(); site == nil || n.views.GetPartitions()[0].GetStatus().Configuration.Coordinator == *site {
 				return faultyHandler(ctx, arguments, stream)
 			}
 			return handler(ctx, arguments, stream)
@@ -65,10 +86,10 @@ func startNodes(t *testing.T, faultyMethod rpc.Method, faultyHandler rpc.Handler
 	return nodes[1]
 }
 
-// waitUntil is testutil.WaitUntil with a timeout above those of the watchdogs.
+// waitUntil is testutil.WaitUntil with a timeout above those of the watchdogs, which each change of the coordinator restarts.
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	if timer.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) { return isSatisfied(), nil }) != nil {
 		t.Fatalf("timeout waiting until %s", description)
@@ -81,7 +102,7 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	t.Run("blocked handover", func(t *testing.T) {
 		t.Parallel()
 		// As in a disk read that never returns, the handler ignores its context. A node's call to itself has no timeout.
-		n := startNodes(t, "clear-slots", func(context.Context, json.RawMessage, io.ReadWriter) error {
+		n := startNodes(t, "handover", "clear-slots", func(context.Context, json.RawMessage, io.ReadWriter) error {
 			<-t.Context().Done()
 			return nil
 		})
@@ -99,7 +120,7 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	})
 	t.Run("failing comparison", func(t *testing.T) {
 		t.Parallel()
-		n := startNodes(t, "compute-digest", func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
+		n := startNodes(t, "comparison", "compute-digest", func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
 		waitUntil(t, "partition 0 is compared", func() bool { return !n.comparator.GetComparisonStatus(0).LastComparisonTime.IsZero() })
 	})
 }

@@ -19,6 +19,15 @@ func (m unagreedMonitor) ReadInterval() order.Interval {
 	return now
 }
 
+func TestSweeperRequestsResignationOnlyIfAPeerHasAgreedTime(t *testing.T) {
+	for _, hasAgreedPeer := range []bool{false, true} {
+		monitor := fixedMonitor{interval: order.Interval{HasAgreedPeer: hasAgreedPeer}}
+		if isRequested := isResignationRequested(t, monitor, (*Partition).runSweeper); isRequested != hasAgreedPeer {
+			t.Errorf("with HasAgreedPeer=%t, isRequested is %t", hasAgreedPeer, isRequested)
+		}
+	}
+}
+
 func TestCoordinatorWithoutAgreedTimeResigns(t *testing.T) {
 	testutil.SkipIfShort(t)
 	replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))

@@ -27,3 +27,13 @@ The mutation now names the watchdog's deterministic test. The other test still r
 Twelve mutations name a test of `internal/nodesim`, and four of those tests have latency limits. The runner built them with the stock runtime, on which a seed's schedule differs in each run, and
 [one such mutant](../design/node-simulation.md) had already given three different results. A model that searched for intermittent tests saw no wrong verdict in 279 runs, only 24 of them of those four tests.
 The runner now builds these tests with the overlay of `make simulation`, which replays a seed, with [one known exception](../design/fault-tests.md#a-second-search). `TestOnlyNodeSimulationGetsTheDeterministicRuntime` checks that.
+
+## Four more changes of the coordinator
+
+A model that read the mutations' tests found the third case's cause in four more. Each mutant passed if anything changed the coordinator within 20 or 60 s.
+
+| Mutation | Test now |
+| --- | --- |
+| "a blocked planner is not detected" | `partition.TestOnlyBlockedPlannerRequestsResignation`, in simulated time. The other test still runs |
+| "a coordinator with an open interval keeps its role" | `partition.TestSweeperRequestsResignationOnlyIfAPeerHasAgreedTime`, likewise |
+| "a blocked slot migration is not detected", "a failing comparison is not detected" | The fault of `node.TestJobFinishesAtNextCoordinator` lasts until that job's watchdog has resigned. Any other change of the coordinator restarts the watchdog, so the test waits 2 minutes instead of 1 |
