@@ -54,3 +54,16 @@ The node simulation failed 5 of 8 seeds before, though not the default one, and 
 **Tests.** `nodesim.TestPipelinesAcrossSlotsFailNoCommandWhileSlotsMove` shares its transfers with the process test. Each cause has unit tests and a mutation:
 `router.TestReadOfSeveralPartitionsIsRepeatedIfASlotMovesWhileItsWatchesStart`, `router.TestOperationIsPipelinedUnlessItsFlowHasDrained`,
 `partition.TestSuccessorsOfARefusedPieceAreReturnedUntilTheirFlowHasDrained`, which replaces the test of the resend count, and the two in `replica/piece_issue_test.go`.
+
+## A refused read counted as overtaking
+
+**Found by** another failure of the same process test, in a run of `.ci/run` beside other load. One `MGET` got `-NOQUORUM the command's hash slot moved while its connection used the same key`.
+Seed 40 of the node simulation gave the same reply, as the only one of seeds 1 to 60, and a temporary trace of the flow showed the cause.
+
+**Cause.** A `GET` behind a read of several partitions had been repeated, because a write followed it. Its first request was still in the flow, and its reply no longer reached anyone.
+That request was returned, and was then refused, since a repeated earlier read of its key had run behind it. The router took each answer of an awaited request, also a refusal, as overtaking the held tasks before it. So it refused an `MGET` that had moved.
+
+**Fix.** A read that is answered without a result overtakes nothing, neither in a hold nor among the returned requests of its flow. It has no effect, and shows no state.
+A piece still counts, since its partner may answer for it. A refused write still counts too, which is unchanged. No message changes, and the cost is one flag in each request.
+
+**Tests.** `router.TestRefusedReadOvertakesNoHeldOperation` and `TestRefusedReadOvertakesNoReturnedOperation`, each with a mutation.

@@ -214,6 +214,7 @@ func (c *core) answerRequest(r *request, reply Reply) {
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown && !r.transaction.hasOutcome() {
 		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
+	r.isRefusedRead = reply.Outcome != replica.OutcomeExecuted && !r.isWrite() && r.transaction == nil
 	if c.finishRequest(r); !r.isMoved {
 		c.sendReply(r.requester, reply)
 	}
@@ -340,7 +341,7 @@ func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
 
 // requeueRequests takes every request off the flow's route. Those from firstUnsentNumber on never left this node,
 // and wait for a new route. So does a returned request, or a read that was sent, unless a later operation on
-// one of its keys was answered or may take effect: the repeated request would then run after it.
+// one of its keys was answered, except by refusing a read, or may take effect: the repeated request would then run after it.
 func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 	var requests []*request
 	for r := f.first; r != nil; r = r.next {
@@ -364,7 +365,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			f.removeFromRoute(r)
 			r.state = stateWaiting
 		}
-		if isLostPiece || r.state == stateAnswered && !r.isMoved && r.operation.Kind != command.KindStaleRead { // A stale read never waits for earlier operations.
+		if isLostPiece || r.state == stateAnswered && !r.isMoved && !r.isRefusedRead && r.operation.Kind != command.KindStaleRead { // A stale read never waits for earlier operations.
 			laterKeys.addRequest(r, conflictingKeys)
 		}
 	}

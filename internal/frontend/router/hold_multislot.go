@@ -81,5 +81,5 @@ func (r *request) hasOvertakenHeldTask() bool {
 }
 
 func (r *request) mustFollow(t *task) bool {
-	return max(t.index, t.mergedIndex) < r.index && needsOrder(&t.operation, &r.operation)
+	return !r.isRefusedRead && max(t.index, t.mergedIndex) < r.index && needsOrder(&t.operation, &r.operation)
 }

@@ -172,6 +172,32 @@ func TestOvertakenReadIsRefused(t *testing.T) {
 	s.expectIdle()
 }
 
+func TestRefusedReadOvertakesNoHeldOperation(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1", "GET a")
+	s.expectSent("1:a=1", "1:a")
+	s.refuseAsMoved(0)
+	s.sent[1].done(ReplyOverloaded)
+	s.expectSent("0:a=1")
+	s.answerSent(2, "+OK\r\n")
+	s.expectReply("SET a 1", "+OK")
+	s.expectReply("GET a", "-OVERLOADED")
+	s.expectIdle()
+}
+
+func TestRefusedReadOvertakesNoReturnedOperation(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1", "GET a")
+	s.expectSent("1:a=1", "1:a")
+	s.returnSent(0)
+	s.sent[1].done(ReplyOverloaded)
+	s.expectSent("1:a=1")
+	s.answerSent(2, "+OK\r\n")
+	s.expectReply("SET a 1", "+OK")
+	s.expectReply("GET a", "-OVERLOADED")
+	s.expectIdle()
+}
+
 func (s *slotScript) returnSent(index int) { s.sent[index].done(NewReturnedReply(ReplyNoQuorum)) }
 
 // The former owner of a returns the write of d, and answers the read of d that follows the MGET.

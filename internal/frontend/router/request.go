@@ -76,6 +76,8 @@ type request struct {
 	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there; its reply is then ignored.
 	hold    *hold
 	isMoved bool
+	// isRefusedRead is set if the request is a read that was answered without a result, and no piece. It has overtaken nothing.
+	isRefusedRead bool
 	// transaction is nil unless the request is a piece of one that started at this node.
 	transaction *transaction
 	// refusalData is the Reply.Data with which a replica last returned the request, or empty.
