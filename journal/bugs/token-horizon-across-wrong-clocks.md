@@ -13,7 +13,8 @@
 
 **Failed attempt.** The restore lowered each horizon to its own start, and the replies were `aborted` after 33 s. But a restore cannot tell a source that was ahead from a destination that is behind.
 A destination that was 2 h behind, had a longer retention, and then rebooted with right clocks replied `aborted` for a committed write. Without the change it replied `forgotten`.
-The change would be safe once the next case is fixed.
+On top of the [third attempt](#third-attempt-the-retention-in-the-horizon) below, the change is safe in that case: the test passes, and the destination that was behind replies `forgotten`.
+It then lowers only horizons that have a last expiry. It was not kept, since it depends on that attempt.
 
 **Test.** `nodesim.TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack` is expected to fail.
 
@@ -52,7 +53,40 @@ With real processes, both attempts replied `forgotten` in the case of the sympto
   so nothing shows that they outlasted the age. From the code, a slot move has the same effect, until the destination's bound has passed the horizon by the age and the margin.
 - The second leaves the wrong reply for horizon rows, which a restore, a slot move and the expiry index write. It also changes the third case.
 
-**Not built.** Each horizon row could also store a token time at which its tokens had expired, as the bound's deadline does. That should leave only the cost of the third case.
-It changes a row format, and with it backups, restores and slot moves.
-
 **Test.** `nodesim.TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention` is expected to fail.
+
+### Third attempt: the retention in the horizon
+
+It removed the wrong reply in each case that was run. It was not kept, because `RESOLVE` then replies `forgotten` under right clocks after a raise of the retention, as the two runs above require of any fix.
+
+**Rule.** A token lasts its retention in real time (S11). So every expired token is at least as old as the retention of the youngest one, whatever the cluster time has done since.
+
+- The bound and each horizon row store a *last expiry*: the creation time and the retention of that youngest token. Both get a row format of cluster version 2. Two last expiries merge to the later one.
+- The sweep proposes it with the bound, or takes it from a client's token in the expiry index. Slot moves, backups, replays of saved changes and restores carry it in the horizon rows.
+- The partition's loop records the lower end at its start and after each forward jump, and adds that to a `RESOLVE`. `GetTokenJumpTime` does not suffice, since it is updated only while its site sweeps.
+- `RESOLVE` also replies `forgotten` if the age reaches back to within 30 s of that time, and is at least the last expiry's retention. Under a constant retention, such an age gets `forgotten` anyway.
+
+The row stores the retention, not the token time of the expiry. From the code, the bound's deadline includes a jump once the token clock has followed it, so the deadline minus the horizon can overstate the age.
+
+| Simulated case | Expected | Today | Third attempt |
+| --- | --- | --- | --- |
+| Retention raised from 5 s to 1 h, all sites reboot 2 h ahead, committed write | `forgotten` | **`aborted`** | `forgotten` |
+| The same after a restart, a slot move, a restore, or a restore with clocks 2 h behind | `forgotten` | **`aborted`** | `forgotten` |
+| Right clocks, constant retention of 2 min, one node or all reboot, unsent token from a minute before, also after a restore | `aborted` | `aborted` | `aborted` |
+| Right clocks, retention raised, all sites reboot 3 min later, unsent token of age 1 or 4 s | `aborted` | `aborted` | `aborted` |
+| The same at an age of 5, 20, 60 or 150 s | `aborted` | `aborted` | **`forgotten`** |
+| Those ages, if one node reboots 3 min after the raise, and proposes the `RESOLVE` | `aborted` | `aborted` | **`forgotten`** |
+| The same, proposed by another node | `aborted` | `aborted` | `aborted` |
+
+The attempt ran the first three cases with five seeds. Every other result is from one seed.
+
+With seven real processes, a raise from 2 s to 1 h and a reboot 2 h ahead, a committed write of age 56 s got `forgotten` instead of `aborted`.
+With right clocks and an outage of 48 s, an unsent token of age 15 s got `forgotten` instead of `aborted`. Each ran once.
+
+**Cost.** A reply changes only if its age is between the two retentions, and its write was sent before the proposer's start or within 30 s after it. The shorter retention would have given `forgotten` too.
+That lasts until a token with the longer retention has expired in the partition. The case with one node exceeds what the two runs require: a node does not know that its peers' time has continued.
+A backup with such horizons also needs cluster version 2, and tokens that expired before the finalization keep the wrong reply.
+
+The tests of the executor, the row formats and the state machine passed, as did the rolling upgrades with their rollbacks, and the fixtures of every release.
+
+**Conclusion.** No fix keeps every reply under right clocks. The choice is between `aborted` for a committed write after two rare events, and `forgotten` for some writes from before a restart that follows a raise.
