@@ -30,6 +30,14 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	}
 }
 
+// drainStaleReadQueue runs the steps that the loop would run. Each starts at least one operation, and may end after that,
+// since staleReadSlice is real time.
+func (p *Partition) drainStaleReadQueue() {
+	for range p.backgroundReads.queue.waitingCount {
+		p.startOperations(nil)
+	}
+}
+
 // The replica has no quorum, so it answers each operation as soon as that starts.
 func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
 	for _, words := range [][]string{{"SET", "key", "value"}, {"GET", "key"}, {"STALEGET", "key"}} {
@@ -52,7 +60,7 @@ func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
 			t.Errorf("with %q third, %q started while every reader was busy", words, startedNames)
 		}
 		driver.backgroundReads.runningCount.Store(0)
-		driver.startOperations(nil)
+		driver.drainStaleReadQueue()
 		if expected := []string{"other session", "first", "second", "third"}; !slices.Equal(startedNames, expected) {
 			t.Errorf("with %q third, the start order is %q; expected %q", words, startedNames, expected)
 		}
@@ -73,7 +81,8 @@ func TestLargeStaleReadKeepsSessionOrderAsLinearizableRead(t *testing.T) {
 			session: router.Session{Number: 1}, operation: operation, done: func(router.Reply) { startedIndexes = append(startedIndexes, index) },
 		})
 	}
-	if driver.startOperations(arrived); !slices.Equal(startedIndexes, []int{0, 1, 2}) {
+	driver.startOperations(arrived)
+	if driver.drainStaleReadQueue(); !slices.Equal(startedIndexes, []int{0, 1, 2}) {
 		t.Errorf("the start order is %v; expected [0 1 2]", startedIndexes)
 	}
 }
