@@ -1,6 +1,8 @@
 package router
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,5 +26,26 @@ func TestBusyFallbackRouteUsesOnlyTheNearestSite(t *testing.T) {
 		if write.replicas[0] != nearestNode {
 			t.Fatalf("write %d reached node %d, expected %d", index, write.replicas[0], nearestNode)
 		}
+	}
+}
+
+func TestSessionFollowsItsTransactionOnlyWhileThatNeedsAnotherSite(t *testing.T) {
+	for laterLine, expectedSent := range map[string][]string{"SET b 3": {"0:b=3"}, "MSET a 3 b 3": {"[0:b=3]", "[1:a=3]"}} {
+		s, local, remote := newSlotScript(t), &switchableLocal{}, newLink(1)
+		remote.isReachable, remote.served = true, newPartitionSet(2)
+		remote.served.addPartition(0)
+		remote.served.addPartition(1)
+		s.ownSiteRoutes[1].local, s.remoteLinks = local, []*link{remote}
+		s.submitLines("MSET a 1 b 1", "SET b 2")
+		s.expectSent()
+		local.isServing = true
+		s.submitLines(laterLine)
+		if s.expectSent(); len(remote.outstanding) != 3 {
+			t.Fatalf("with %q, the fallback route has %d requests; expected 3, from before this site served", laterLine, len(remote.outstanding))
+		}
+		for _, number := range slices.Sorted(maps.Keys(remote.outstanding)) {
+			s.receiveReply(remote.outstanding[number], replyOK)
+		}
+		s.expectSent(expectedSent...)
 	}
 }

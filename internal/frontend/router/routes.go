@@ -45,7 +45,7 @@ func (c *core) selectRoute(f *flow) route {
 		return route{local: ownSite.local}
 	}
 	if len(c.remoteTransactions) > 0 {
-		if t := c.remoteTransactions[f.key.session]; t != nil && (route{link: t.remote}).isServing(partition) {
+		if t := c.findRemoteTransaction(f.key.session); t != nil && (route{link: t.remote}).isServing(partition) {
 			return route{link: t.remote}
 		}
 	}

@@ -21,7 +21,7 @@ type slotRouting struct {
 	holds     map[Session]*hold
 	taskCount uint64
 	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
-	// requests go there too, since a flow would otherwise drain at each change of its route.
+	// requests go there too, since a flow would otherwise drain at each change of its route. None of its pieces is nil.
 	remoteTransactions map[Session]*transaction
 	// spanningReads has the latest unfinished read of each session and key.
 	spanningReads   map[Session]map[order.KeyHash]*spanningRead

@@ -220,6 +220,15 @@ func (c *core) waitForBudget(t *transaction, remote *link) bool {
 	return false
 }
 
+// findRemoteTransaction returns the transaction whose site the other requests of session use, or nil. They return to this
+// site as soon as it serves all of its participants, because a write on a fallback route is lost if that route's site fails.
+func (c *core) findRemoteTransaction(session Session) *transaction {
+	if t := c.remoteTransactions[session]; t != nil && !c.isServedAtOwnSite(t.pieces[0]) {
+		return t
+	}
+	return nil
+}
+
 // selectSite returns the link to a site that serves all participants, or nil for this site.
 func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
 	isServedHere, isOpening := true, false
@@ -238,7 +247,7 @@ func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
 	servesAll := func(l *link) bool {
 		return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !route{link: l}.isServing(r.flow.key.partition) })
 	}
-	if earlier := c.remoteTransactions[t.session]; earlier != nil && servesAll(earlier.remote) {
+	if earlier := c.findRemoteTransaction(t.session); earlier != nil && servesAll(earlier.remote) {
 		remote = earlier.remote
 	} else if isServedHere {
 		return nil, !isOpening
