@@ -58,11 +58,37 @@ The transaction is still refused, since a later start would risk `-UNKNOWN`. The
 **Failed attempts.** Pauses alone gave no such refusal in about 100 simulated seeds. Those had one or two failovers of the partner, combined with jitter, a backlog of its carts with a third partition, that partition's outage, or local reads.
 So why the offer was late in that run is unknown. Rule X1 delays it until the earlier epoch is stable, but suspension bounds that to about a second after the failover.
 
+## A pipeline stayed on its fallback route
+
+**Symptom.** A run with the code of aa3fcb6a, on eight cores beside the tests of CI, had 51 violations. A write at one node of Singapore got `-UNKNOWN` after 3.2 s, and the commands behind it `-NOQUORUM`.
+It was sent 0.2 s before Tokyo and Mumbai were paused. That history was not kept, but its schedule restarts Singapore's other node in the round before.
+One of eight runs of those two rounds on busy processors had the same symptom, with a log of the lost writes.
+
+**Cause.** A connection's requests [follow its transaction](../design/transaction-routing.md#order-on-a-connection) to another site. They did so until that was answered, even if their own site served again.
+In that run, a transaction on hot keys was sent 0.05 s before the restarted node served, and took 0.9 s. The pipeline behind it still went to the other site, which was then paused.
+Of that node's connections, only two had errors, and both were continuous pipelines.
+
+**Fix.** Requests follow a transaction only while their site does not serve all of its participants.
+
+**Cost.** A request that would have followed now waits until its connection's earlier ones on the fallback route are answered. That wait came after the transaction's reply before.
+
+**Tests.** `nodesim.TestPipelineLeavesItsFallbackRouteOnceItsSiteServes` had 7 to 15 `-UNKNOWN` and 18 to 23 `-NOQUORUM` in each of 12 seeds, and has none in 48.
+`router.TestSessionFollowsItsTransactionOnlyWhileThatNeedsAnotherSite` covers plain writes too.
+
 ## What remains
 
 A run at b3eae2bc, on five cores of which one also ran a compiler, had 33 violations with local reads. In the one round that was examined, transactions on hot keys already took 2 s before two sites were paused.
 With the failover, the writes behind them got `-UNKNOWN`, and reads `-NOQUORUM`. That matches the [backlog of row O4](carts-get-noquorum-with-a-majority.md#what-remains), which has expected failures.
 In a rolling restart of that run, replicas stood by as slow, and healthy sites had errors too. Those are not traced.
 
-A run with the code of aa3fcb6a, on eight cores beside the tests of CI, had 51 violations without local reads, and none with them. The three printed ones were sent to one node of Singapore 0.2 s before Tokyo and Mumbai were paused.
-A write got `-UNKNOWN` after 3.2 s, and the commands behind it `-NOQUORUM`. No other promise was violated. It is not traced.
+A write that is on a fallback route when that site fails still gets `-UNKNOWN` at its deadline, and the commands behind it on its keys get `-NOQUORUM`.
+On busy processors that needs no fault at the client's site. A stall of over 200 ms takes its replica out of service, for about a second if it loses its vote, and for longer after an earlier failure.
+In the node simulator, stalls of 400 ms had 6 to 58 `-UNKNOWN` in 300 writes if Tokyo and Mumbai paused within a second of them. Stalls of 190 ms had none.
+Expected to fail: `nodesim.TestPauseOfFallbackSiteAfterAStallFailsNoWrite`. Its control is `TestPauseOfNearestSitesWithoutAStallFailsNoWrite`.
+
+**Failed attempt.** A replica kept its requests for five rounds after a stall of its own, like one that has lost its delegate. That removed the errors after a first stall, but raised its slowest write from 0.6 to 1.4 s.
+After a restart in the same minute the replica returns a second later. A write then got `-NOQUORUM` in five of eight cases, and a later pause gave 32 `-UNKNOWN`.
+A fix needs a forwarded write that its own site can identify in the log, as with a delegate. That changes the protocol, and was not built.
+
+Four more of those eight runs, in which two or three clusters shared six busy cores, had violations away from the pauses. One also had four replies after more than 4 s.
+In the one that was examined, three nodes were down, and other voters repeatedly lost contact with their majority for about 0.1 s. Transactions across partitions then timed out.

@@ -10,7 +10,7 @@ All pieces are dispatched in one step, when each is the first waiting request of
 that is queued behind a flow that waits for it to drain.
 
 While a local replica is down, the transaction goes to another site. At first only those that needed it did, and a flow drains before it changes its route.
-A mixed pipeline of 60 commands took 350 to 600 ms instead of about 40, on a topology with short delays. The whole session now follows while one such transaction is unanswered.
+A mixed pipeline of 60 commands took 350 to 600 ms instead of about 40, on a topology with short delays. The whole session now follows while one such transaction is unanswered, and [still needs the other site](../bugs/healthy-sites-fail-commands-after-two-failures.md#a-pipeline-stayed-on-its-fallback-route).
 A test also saw one `-OVERLOADED` there on a starved machine, which eight repeats did not reproduce. Besides those drains, a piece was refused on a link without a budget, where other requests wait; it now waits too.
 
 ## Slots that move
