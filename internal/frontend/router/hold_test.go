@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -240,6 +241,9 @@ func TestRepliesOfPartsAreMerged(t *testing.T) {
 		{"MGET b a", "*1\r\n$-1\r\n", string(ReplyNoQuorum.Data), "-NOQUORUM"},
 		{"MGET a b a b a b", largeArray, largeArray, "-ERR reply exceeds the limit"},
 	} {
+		if testutil.SetClusterVersion(t, formats.MaxCluster); test.line == "DBSIZE" {
+			testutil.SetClusterVersion(t, 1) // Later versions read a cut.
+		}
 		s := newSlotScript(t)
 		s.submitLines(test.line)
 		if test.line != "DBSIZE" {

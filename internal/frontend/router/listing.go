@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A listing of all slots reads a cut, which takes three calls to a replica of each partition. Across the wide area those would
@@ -19,6 +21,26 @@ func (r *Router) SubmitListing(connection *Connection, operation command.Operati
 		r.SubmitTo(interrupted[0], connection.Session, operation, done)
 	} else {
 		r.readListing(operation, done)
+	}
+}
+
+// needsCut reports whether parts, from command.SplitRead, divide a listing of all slots that must read a cut instead.
+// Such a listing was submitted before this node knew its cluster version, or that there are several partitions.
+func needsCut(operation *command.Operation, parts []command.Operation) bool {
+	slotCount := 0
+	for index := range parts {
+		slotCount += parts[index].Claims.CountSlots()
+	}
+	return len(parts) > 1 && slotCount == slotmap.SlotCount && (!version.IsActiveKnown() || version.GetActive() >= 2) && operation.ListsAllSlots()
+}
+
+// startUndividedListing sends t to a node that serves the partition of part, which takes the cut.
+func (c *core) startUndividedListing(session Session, t *task, part *command.Operation) {
+	if version.IsActiveKnown() && c.isOwnerKnown(part) {
+		t.operation.Partition, t.operation.Claims = part.Partition, nil
+		c.startRequest(session, t)
+	} else {
+		c.holdTask(session, t)
 	}
 }
 

@@ -153,6 +153,8 @@ func (c *core) routeSplitRead(session Session, t *task) {
 		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
 	case len(parts) > 1 && t.operation.Kind == command.KindRead:
 		c.startSpanningRead(&spanningRead{task: *t, session: session, parts: parts, partIndexes: partIndexes})
+	case needsCut(&t.operation, parts):
+		c.startUndividedListing(session, t, &parts[0])
 	default:
 		c.startParts(session, t, parts, partIndexes)
 	}
