@@ -25,6 +25,7 @@ const (
 )
 
 // acquireClusterSlot makes the test parallel, and bounds the clusters that run at the same time.
+// A test builds its binaries before this call, while no cluster runs, since the compiler takes every core.
 var acquireClusterSlot = clustertest.NewParallelLimit(coresPerCluster).RunInParallel
 
 // testCluster is a local cluster, its workload and the record of the test's own writes.

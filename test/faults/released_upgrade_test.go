@@ -78,8 +78,8 @@ func (c *testCluster) startTypedHistories(t *testing.T, clients []*redis.Client)
 }
 
 func TestRollingUpgradeFromReleasedBinary(t *testing.T) {
-	acquireClusterSlot(t)
 	releasedBinary, currentBinary, load := clustertest.BuildReleasedExecutable(t), clustertest.BuildExecutable(t), loadShortBookings(t, 0.001)
+	acquireClusterSlot(t)
 	load.Topology = clustertest.NewTopology(3, 10*time.Millisecond)
 	load.Hot.SiteWeights = load.Topology.Weights
 	c := startWorkloadCluster(t, load, localcluster.Options{NodesPerSite: 2, Executable: releasedBinary})

@@ -18,8 +18,8 @@ import (
 // The cluster has run no transaction across slots, and the upgraded node has no client.
 func TestFirstUpgradedNodeRefusesNoReadElsewhere(t *testing.T) {
 	const clientCount = 20
-	acquireClusterSlot(t)
 	releasedBinary, currentBinary := clustertest.BuildReleasedExecutable(t), clustertest.BuildExecutable(t)
+	acquireClusterSlot(t)
 	c := clustertest.Start(t, localcluster.Options{NodesPerSite: 2, Executable: releasedBinary})
 	var clients errgroup.Group
 	var isStopped atomic.Bool

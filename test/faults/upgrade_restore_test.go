@@ -13,8 +13,8 @@ import (
 )
 
 func TestRestoreOfLaterClusterVersionNeedsFinalization(t *testing.T) {
-	acquireClusterSlot(t)
 	nextBinary, load, backupDirectory := clustertest.BuildNextExecutable(t), loadShortBookings(t, 0.001), t.TempDir()
+	acquireClusterSlot(t)
 	load.Topology = clustertest.NewTopology(3, 10*time.Millisecond)
 	expectOutput := func(c *testCluster, expected string, arguments ...string) {
 		t.Helper()

@@ -33,8 +33,8 @@ func loadShortBookings(t *testing.T, scale float64) *workload.Workload {
 }
 
 func TestRollingUpgradeWithRollback(t *testing.T) {
-	acquireClusterSlot(t)
 	nextBinary, load := clustertest.BuildNextExecutable(t), loadShortBookings(t, 0.001)
+	acquireClusterSlot(t)
 	load.Topology = clustertest.NewTopology(3, 10*time.Millisecond)
 	load.Hot.SiteWeights = load.Topology.Weights
 	c := startWorkloadCluster(t, load, localcluster.Options{NodesPerSite: 2})
