@@ -92,3 +92,6 @@ A fix needs a forwarded write that its own site can identify in the log, as with
 
 Four more of those eight runs, in which two or three clusters shared six busy cores, had violations away from the pauses. One also had four replies after more than 4 s.
 In the one that was examined, three nodes were down, and other voters repeatedly lost contact with their majority for about 0.1 s. Transactions across partitions then timed out.
+
+One run of the whole script at c1cb5475, on six shared cores, had no violation in its pauses. With local reads it had 20 `-NOQUORUM` in Canada and Milan, from 3 s after the last of three nodes was killed.
+Canada kept its votes, and transactions on hot keys took 2 s there, which again matches row O4.
