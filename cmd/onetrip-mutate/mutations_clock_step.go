@@ -36,7 +36,7 @@ var clockStepMutations = []mutation{
 		"r.CreatedAt - r.TimeShift", "r.CreatedAt",
 		"command.TestRowsAreRestoredByTheirUnixTimes"},
 	{"rule S2: a horizon is not converted", "storage/rowformat/row.go",
-		"&token.Deadline, &horizon}", "&token.Deadline}",
+		"&token.Deadline, &horizon.CreatedAt,", "&token.Deadline,",
 		"command.TestRowsAreRestoredByTheirUnixTimes"},
 	{"rule S2: a backup ignores a pending step", "network/clock/step_monitor.go",
 		" + max(s.pendingStep, 0)", "",

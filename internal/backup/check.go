@@ -14,7 +14,6 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -133,9 +132,7 @@ func (b *storedBackup) countRow(firstSlot uint16, found *part, row rowformat.Row
 		*needed++
 	}
 	if row.StorageKey[0] == rowformat.RowHorizon {
-		var horizon order.Milliseconds
-		rowformat.SerializeHorizon(codec.NewDecoder(row.Value), &horizon)
-		b.latestHorizons[firstSlot] = max(b.latestHorizons[firstSlot], horizon)
+		b.latestHorizons[firstSlot] = max(b.latestHorizons[firstSlot], rowformat.DecodeHorizon(row.Value).CreatedAt)
 	}
 	if found.countRow(row); row.HasRefunds() {
 		b.hasRefunds[row.GetSlot()] = true

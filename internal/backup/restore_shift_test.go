@@ -21,7 +21,7 @@ func TestStateTimeOfASalvage(t *testing.T) {
 		"earlier release with a fill": {datedSalvageVersion - 1, 5000, 9000, 3000, 9000},
 	} {
 		b := &storedBackup{Manifest: &Manifest{Version: test.version, IsSalvage: true, StartTime: time.UnixMilli(test.start)}}
-		b.countRow(0, new(part), rowformat.Row{StorageKey: []byte{rowformat.RowHorizon, 0, 0}, Value: rowformat.EncodeHorizon(order.Milliseconds(test.horizon))})
+		b.countRow(0, new(part), rowformat.Row{StorageKey: []byte{rowformat.RowHorizon, 0, 0}, Value: rowformat.EncodeHorizon(rowformat.Horizon{CreatedAt: order.Milliseconds(test.horizon)})})
 		listed := backupFile{part: part{Header: rowstream.Header{ClockMilliseconds: test.clock}}}
 		if actual := b.getStateMilliseconds(listed); actual != test.expected {
 			t.Errorf("%s: the state's time is %d ms, expected %d", name, actual, test.expected)

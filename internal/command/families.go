@@ -78,7 +78,7 @@ var executorFamily = registry.Family{Opcodes: map[registry.Opcode]registry.Defin
 	registry.OpcodeInvoke:            {WordCount: 1, Traits: registry.TraitKeys | registry.TraitVariadic, Run: bindExecutor((*executor).runInvocation)},
 	registry.OpcodeTime:              {Traits: registry.TraitReadOnly, Run: bindExecutor((*executor).runTime)},
 	registry.OpcodeSweepTokens:       {WordCount: 1, Traits: registry.TraitInternal | registry.TraitStandalone | registry.TraitVariadic},
-	registry.OpcodeRaiseTokenBound:   {Traits: registry.TraitInternal | registry.TraitStandalone, Options: registry.OptionAmount | registry.OptionUpperBound},
+	registry.OpcodeRaiseTokenBound:   {Traits: registry.TraitInternal | registry.TraitStandalone, Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound},
 	registry.OpcodeSweepPages:        {WordCount: 2, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).runPageSweep)},
 	registry.OpcodeSweepKeys: {
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys | registry.TraitVariadic, Run: runKeySweep,

@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -117,10 +116,8 @@ func (x *executor) isBehindHorizon(row rowformat.Row) bool {
 	if row.StorageKey[0] != rowformat.RowHorizon {
 		return false
 	}
-	var written order.Milliseconds
-	rowformat.SerializeHorizon(codec.NewDecoder(row.Value), &written)
 	stored, isStored := x.getHorizon(row.StorageKey)
-	return isStored && stored > written
+	return isStored && stored.CreatedAt > rowformat.DecodeHorizon(row.Value).CreatedAt
 }
 
 // convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,

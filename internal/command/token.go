@@ -90,7 +90,7 @@ func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 	}
 }
 
-func (x *executor) getHorizon(horizonKey []byte) (horizon order.Milliseconds, isStored bool) {
+func (x *executor) getHorizon(horizonKey []byte) (horizon rowformat.Horizon, isStored bool) {
 	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { rowformat.SerializeHorizon(c, &horizon) })
 	return horizon, isStored
 }
@@ -215,9 +215,12 @@ func (x *executor) mayBeForgotten(ageSeconds int64, expiredCreatedAt order.Milli
 	if ageSeconds > int64(x.program.retention-1)/1000 {
 		return true
 	}
-	horizon, _ := x.getHorizon(rowformat.BuildHorizonKey(x.program.tokenKey))
+	stored, _ := x.getHorizon(rowformat.BuildHorizonKey(x.program.tokenKey))
+	if x.mayJumpHideRecord(ageSeconds, stored.LastExpiry) {
+		return true
+	}
 	// If any replica has discarded the expired record, it is not above the discard bound, so the maximum is the same.
-	horizon = max(horizon, expiredCreatedAt, order.Milliseconds(x.getTokenBound().GetDiscardBound().CreatedAt))
+	horizon := max(stored.CreatedAt, expiredCreatedAt, order.Milliseconds(x.getTokenBound().GetDiscardBound().CreatedAt))
 	return x.failure != nil || horizon != 0 && horizon >= x.now.earliest-order.Milliseconds(ageSeconds*1000)-order.ConvertDuration(rowformat.AgeMargin)
 }
 
@@ -233,8 +236,12 @@ func (x *executor) sweepTokens(tokenKeys [][]byte) {
 		if x.failure != nil {
 			return
 		}
-		if !hasHorizon || horizon < token.CreatedAt {
-			x.state.Set(horizonKey, rowformat.EncodeHorizon(token.CreatedAt))
+		removed := rowformat.Horizon{CreatedAt: token.CreatedAt}
+		if x.GetClusterVersion() >= 2 && !rowformat.IsInternalToken(tokenKey) { // A jump of the time can shorten the retention of an internal token.
+			removed.LastExpiry = token.GetExpiry()
+		}
+		if raised := horizon.Merge(removed); !hasHorizon || raised != horizon {
+			x.state.Set(horizonKey, rowformat.EncodeHorizon(raised))
 		}
 		x.state.Delete(tokenKey)
 		x.moveExpiryRow(tokenKey, token.Deadline, 0)

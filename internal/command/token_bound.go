@@ -19,16 +19,19 @@ var tokenBoundKey = []byte(rowformat.TokenBoundKey)
 func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
 	nowMilliseconds := int64(order.ConvertTimestamp(now))
 	raise := registry.Instruction{Opcode: registry.OpcodeRaiseTokenBound, Options: registry.OptionAmount}
+	var last rowformat.LastExpiry
 	for _, s := range summaries {
 		if s.MinDeadline < nowMilliseconds {
-			raise.Amount, isDue = max(raise.Amount, min(s.Latest.CreatedAt+rowformat.AgeMargin.Milliseconds(), nowMilliseconds-s.MinRetention)), true
+			horizon := min(s.Latest.CreatedAt+rowformat.AgeMargin.Milliseconds(), nowMilliseconds-s.MinRetention)
+			last, isDue = last.Merge(rowformat.LastExpiry{CreatedAt: order.Milliseconds(horizon), Retention: order.Milliseconds(s.MinRetention)}), true
 		}
 	}
 	if !isDue {
 		return Operation{}, false
 	}
-	if version.GetActive() >= 2 { // The proposal's lower end may be ahead of now (rule S11).
+	if raise.Amount = int64(last.CreatedAt); version.GetActive() >= 2 { // The proposal's lower end may be ahead of now (rule S11).
 		raise.Options, raise.UpperBound = raise.Options|registry.OptionUpperBound, nowMilliseconds
+		raise.Options, raise.LowerBound = raise.Options|registry.OptionLowerBound, int64(last.Retention)
 	}
 	compiled := program{instructions: []registry.Instruction{raise}}
 	return compiled.buildOperation(KindWrite, 0, []order.KeyHash{order.GlobalKey}), true
@@ -63,7 +66,13 @@ func (x *executor) raiseTokenBound(i *registry.Instruction) {
 	}
 	_, tokenTime := i.GetBounds()
 	raised := record.Next.Merge(rowformat.TokenLifetime{CreatedAt: i.Amount, Deadline: min(int64(x.now.earliest), tokenTime)})
+	expiry := record.NextExpiry
+	if i.HasOption(registry.OptionLowerBound) {
+		expiry = expiry.Merge(rowformat.LastExpiry{CreatedAt: order.Milliseconds(i.Amount), Retention: order.Milliseconds(i.LowerBound)})
+	}
 	encoder := codec.NewEncoder(nil)
-	rowformat.SerializeBoundRecord(encoder, &rowformat.BoundRecord{Dropped: record.Next, Next: raised, SwitchPosition: x.position.AddGlobalDelay()})
+	rowformat.SerializeBoundRecord(encoder, &rowformat.BoundRecord{
+		Dropped: record.Next, Next: raised, SwitchPosition: x.position.AddGlobalDelay(), DroppedExpiry: record.NextExpiry, NextExpiry: expiry,
+	})
 	x.state.Set(tokenBoundKey, encoder.GetBytes())
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -37,6 +38,22 @@ type timedMachine struct {
 	requestSamples func()
 }
 
+// timeJump follows the lower end on the loop. The token clock does that only while its site sweeps.
+type timeJump struct {
+	// lowerEnd is the first one of the process, or that after its last forward jump.
+	lowerEnd order.Timestamp
+	// lastOffset is the last lower end minus the monotonic clock.
+	lastOffset time.Duration
+}
+
+func (j *timeJump) observeLowerEnd(lowerEnd order.Timestamp, monotonic time.Duration) {
+	offset := time.Duration(lowerEnd) - monotonic
+	if j.lowerEnd == 0 || offset > j.lastOffset+rowformat.MaxTokenTimeJump {
+		j.lowerEnd = lowerEnd
+	}
+	j.lastOffset = offset
+}
+
 // Read implements replica.StateMachine.
 func (m timedMachine) Read(payload []byte) (reply []byte, ok bool) {
 	now := *m.readTime
@@ -51,7 +68,7 @@ func (m timedMachine) AddTimeBounds(payload []byte, requestAge time.Duration, is
 		m.requestSamples()
 		return nil, false
 	}
-	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && !isConfirmed {
+	if timeBounded, ok = command.AddTimeBounds(*m.now, command.AddJumpTime(payload, m.now.JumpTime)); ok && !isConfirmed {
 		command.MarkTimeBoundsUnconfirmed(timeBounded)
 	}
 	if ok && (m.now.IsEarliestUnconfirmed || m.now.Latest == 0) {
@@ -88,9 +105,10 @@ func (p *Partition) collectSettlements(ctx context.Context) []command.Operation 
 // use the same end, or a TTL would exceed the duration that was set.
 func (p *Partition) readInterval() order.Interval {
 	interval := p.options.Monitor.ReadInterval()
-	if interval.IsEarliestUnconfirmed {
+	if p.jump.observeLowerEnd(interval.Earliest, p.now.Monotonic); interval.IsEarliestUnconfirmed {
 		p.options.Monitor.RequestSamples()
 	}
+	interval.JumpTime = p.jump.lowerEnd
 	var lead time.Duration // In an open interval the right clocks can be at the upper end.
 	if interval.IsClosed() {
 		lead = interval.Latest.Sub(interval.Earliest) / 2

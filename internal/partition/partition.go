@@ -100,6 +100,7 @@ type Partition struct {
 	replica           *replica.Replica
 	now               replica.Clock  // of the current step
 	interval          order.Interval // of the current step
+	jump              timeJump
 	syncingOffset     wal.Offset
 	releaseBelow      wal.Offset
 	isSyncing         bool
@@ -247,7 +248,8 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	hasExecuted := p.executor.collectBatch()
 	p.replica.SetQueuedMessages(p.inbox.swapInputs(batch, maxMessageBytes, !p.executor.isBusy))
 	now := p.readClock()
-	p.now, p.interval = now, p.readInterval()
+	p.now = now
+	p.interval = p.readInterval()
 	if batch.hasOverflowed {
 		p.admission.recordShedding(now.Monotonic)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -36,18 +35,11 @@ func (m rowMap) applyChange(change changehistory.RowChange) (err error) {
 	case change.LargeValue != nil:
 		m[string(change.StorageKey)], err = change.JoinRow(m[string(change.StorageKey)])
 	case change.StorageKey[0] == rowformat.RowHorizon: // That of the snapshot includes the partition's token bound.
-		m[string(change.StorageKey)] = rowformat.EncodeHorizon(max(decodeHorizon(change.Value), decodeHorizon(m[string(change.StorageKey)])))
+		m[string(change.StorageKey)] = rowformat.EncodeHorizon(rowformat.DecodeHorizon(change.Value).Merge(rowformat.DecodeHorizon(m[string(change.StorageKey)])))
 	default:
 		m[string(change.StorageKey)] = slices.Clone(change.Value)
 	}
 	return err
-}
-
-func decodeHorizon(value []byte) (horizon order.Milliseconds) {
-	if value != nil {
-		rowformat.SerializeHorizon(codec.NewDecoder(value), &horizon)
-	}
-	return horizon
 }
 
 // sortRows returns a scanner of the rows, and of the tombstones' rows in the expiry index.

@@ -29,12 +29,12 @@ const (
 	OpcodeOnExpire          // Words: key, counter
 	OpcodeCheck
 	OpcodeWatch
-	OpcodeResolve         // Amount: age in seconds; the token is the program's
+	OpcodeResolve         // Amount: age in seconds; UpperBound: see command.AddJumpTime; the token is the program's
 	OpcodeSweepKeys       // Amount: the number of words at the end that are only counters
 	OpcodeSweepTokens     // Words: storage keys of tokens
 	OpcodeWriteRows       // Words: storage key, value, storage key, value...; Amount: the RowMode
 	OpcodeSettle          // Amount, LowerBound: the start of a provisional deadline; UpperBound: its latest time, or with OptionIfEarlier its least age
-	OpcodeRaiseTokenBound // Amount: the horizon
+	OpcodeRaiseTokenBound // Amount: the horizon; LowerBound: the retention of the youngest token
 	OpcodeClearTombstones // Amount: the latest tombstone to clear
 	OpcodeInvoke          // Words: the keys of Invocation
 	OpcodeTime

@@ -18,7 +18,7 @@ var Family = registry.Family{
 		{Name: "token", Class: registry.ClassQueuedOnly, Arity: -3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, ParseToken: parseToken, Parse: registry.ParseNoOperation},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
-		registry.OpcodeResolve: {Traits: registry.TraitStandalone, Options: registry.OptionAmount},
+		registry.OpcodeResolve: {Traits: registry.TraitStandalone, Options: registry.OptionAmount | registry.OptionUpperBound},
 	},
 }
 

@@ -27,6 +27,8 @@ type Interval struct {
 	IsEarliestUnconfirmed bool
 	// HasAgreedPeer means that the interval is open and the node lacks a holdover, which a peer has. That peer knows the time better.
 	HasAgreedPeer bool
+	// JumpTime is Earliest at the start of the process, or after its last forward jump. Only the loop of a partition sets it.
+	JumpTime Timestamp
 }
 
 // Uptime names an instant by the monotonic clock of a process.

@@ -24,7 +24,7 @@ var (
 	RecordRow  = New("record row", 1, 5, 7)
 	TokenRow   = New("token row", 1, 3, 4)
 	GarbageRow = New("garbage row", 1, 1)
-	HorizonRow = New("horizon row", 1, 1)
+	HorizonRow = New("horizon row", 1, 1, 2)
 
 	// In the log and the stores.
 	LogRecord          = New("replica log record", 2, 5, 6)

@@ -9,7 +9,7 @@ import (
 func TestClusterVersionBoundsRowFormats(t *testing.T) {
 	for kind, highestVersion := range map[byte]uint8{
 		RowRecord: absoluteCollectionRecordVersion, RowToken: scopedTokenVersion, RowCompactToken: scopedTokenVersion,
-		RowGarbage: rowVersion, RowHorizon: rowVersion,
+		RowGarbage: rowVersion, RowHorizon: lastExpiryVersion,
 	} {
 		for formatVersion := uint8(rowVersion); formatVersion <= highestVersion+1; formatVersion++ {
 			row := Row{StorageKey: []byte{kind}, Value: []byte{formatVersion<<4 | 0xf}}

@@ -67,7 +67,7 @@ func (r Row) Validate() error {
 	case RowToken:
 		SerializeTokenRecord(decoder, new(TokenRecord))
 	default:
-		SerializeHorizon(decoder, new(order.Milliseconds))
+		SerializeHorizon(decoder, new(Horizon))
 	}
 	return decoder.Finish()
 }
@@ -85,7 +85,7 @@ func (r Row) ShiftTimes(offset order.Milliseconds) Row {
 	}
 	var stored Record
 	var token TokenRecord
-	var horizon order.Milliseconds
+	var horizon Horizon
 	var garbage Garbage
 	serializeRow := func(c *codec.Coder) {
 		switch r.StorageKey[0] {
@@ -105,7 +105,7 @@ func (r Row) ShiftTimes(offset order.Milliseconds) Row {
 	}
 	stored.UnixOffset -= offset // An absolute deadline keeps its Unix time.
 	token.TimeShift += token.CreatedAt.ShiftBy(offset) - token.CreatedAt
-	for _, instant := range [...]*order.Milliseconds{&garbage.StagingDeadline, &stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon} {
+	for _, instant := range [...]*order.Milliseconds{&garbage.StagingDeadline, &stored.Deadline, &stored.Provisional.Minimum, &stored.Tombstone, &token.CreatedAt, &token.Deadline, &horizon.CreatedAt, &horizon.LastExpiry.CreatedAt} {
 		*instant = instant.ShiftBy(offset)
 	}
 	serializeRow(encoder)

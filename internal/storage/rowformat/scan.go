@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // RowScanner is an ordered view of a partition's rows, such as a statemachine.Snapshot.
@@ -26,7 +25,8 @@ func (f ScanFunc) Scan(from, to []byte, visit func(storageKey, value []byte) boo
 // The horizons include the partition's bound, so they account for every token that is omitted. No token has two rows.
 // A token that the bound covers is marked as expired, because the bound of the partition that receives it may be lower.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
-	nextBound := scanBoundRecord(scanner).Next
+	record := scanBoundRecord(scanner)
+	nextBound := record.Next
 	bound, hasLegacyTokens := nextBound.GetDiscardBound(), false
 	scanner, shouldContinue := omitCoveredTokens(scanner, bound), true
 	for _, kind := range [...]byte{RowGarbage, RowHorizon, RowRecord, RowPage, RowToken, RowCompactToken} {
@@ -34,7 +34,7 @@ func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bo
 			return
 		}
 		if kind == RowHorizon {
-			shouldContinue = scanHorizons(scanner, firstSlot, lastSlot, order.Milliseconds(bound.CreatedAt), visit)
+			shouldContinue = scanHorizons(scanner, firstSlot, lastSlot, Horizon{order.Milliseconds(bound.CreatedAt), record.NextExpiry}, visit)
 			continue
 		}
 		scanner.Scan(AppendSlotPrefix(nil, kind, firstSlot), AppendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
@@ -53,17 +53,15 @@ func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bo
 
 // scanHorizons visits the horizon of each slot from firstSlot through lastSlot, raised to minimum unless that is
 // zero. It reports false if visit did.
-func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum order.Milliseconds, visit func(Row) bool) bool {
-	horizons := map[uint16]order.Milliseconds{}
+func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum Horizon, visit func(Row) bool) bool {
+	horizons := map[uint16]Horizon{}
 	scanner.Scan(AppendSlotPrefix(nil, RowHorizon, firstSlot), AppendSlotPrefix(nil, RowHorizon, lastSlot+1), func(storageKey, value []byte) bool {
-		var horizon order.Milliseconds
-		SerializeHorizon(codec.NewDecoder(value), &horizon)
-		horizons[DecodeSlot(storageKey)] = horizon
+		horizons[DecodeSlot(storageKey)] = DecodeHorizon(value)
 		return true
 	})
 	for slot := firstSlot; slot <= lastSlot; slot++ {
 		horizon, isStored := horizons[slot]
-		if (isStored || minimum != 0) && !visit(Row{AppendSlotPrefix(nil, RowHorizon, slot), EncodeHorizon(max(horizon, minimum))}) {
+		if (isStored || minimum.CreatedAt != 0) && !visit(Row{AppendSlotPrefix(nil, RowHorizon, slot), EncodeHorizon(horizon.Merge(minimum))}) {
 			return false
 		}
 	}

@@ -109,16 +109,3 @@ func SerializePatterns(c *codec.Coder, patterns *[][]byte) {
 		codec.Bytes(c, &(*patterns)[index])
 	}
 }
-
-// SerializeHorizon serializes a slot's horizon: the latest creation time of a token that was removed from it.
-func SerializeHorizon(c *codec.Coder, horizon *order.Milliseconds) {
-	SerializeHeader(c, "token horizon")
-	codec.Signed(c, horizon, 0)
-}
-
-// EncodeHorizon returns the value of a horizon's row.
-func EncodeHorizon(horizon order.Milliseconds) []byte {
-	encoder := codec.NewEncoder(nil)
-	SerializeHorizon(encoder, &horizon)
-	return encoder.GetBytes()
-}

@@ -71,15 +71,20 @@ type BoundRecord struct {
 	// Dropped holds at every position after the last write of the row, and next at those after SwitchPosition.
 	Dropped, Next  TokenLifetime
 	SwitchPosition order.Position
+	// DroppedExpiry and NextExpiry describe the tokens that each bound covers.
+	DroppedExpiry, NextExpiry LastExpiry
 }
 
 // SerializeBoundRecord serializes the value of the row at TokenBoundKey.
 func SerializeBoundRecord(c *codec.Coder, r *BoundRecord) {
-	SerializeHeader(c, "token bound")
+	hasExpiry := serializeExpiryHeader(c, "token bound", r.NextExpiry != LastExpiry{})
 	serializeTokenLifetime(c, &r.Dropped)
 	serializeTokenLifetime(c, &r.Next)
 	codec.Unsigned(c, &r.SwitchPosition.Epoch)
-	codec.Signed(c, &r.SwitchPosition.Timestamp, 0)
+	if codec.Signed(c, &r.SwitchPosition.Timestamp, 0); hasExpiry {
+		serializeLastExpiry(c, &r.DroppedExpiry)
+		serializeLastExpiry(c, &r.NextExpiry)
+	}
 }
 
 // DecodeDroppedBound returns, of the row at TokenBoundKey, the bound whose tokens no later proposal can see.

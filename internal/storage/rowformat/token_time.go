@@ -69,8 +69,7 @@ func (r TokenRebase) computeShift(createdAt, deadline order.Milliseconds) order.
 func ScanEarliestHorizon(scanner RowScanner, slots slotmap.Table) (earliest order.Milliseconds) {
 	var rowCount, coveredCount int
 	scanner.Scan([]byte{RowHorizon}, []byte{RowHorizon + 1}, func(storageKey, value []byte) bool {
-		var horizon order.Milliseconds
-		SerializeHorizon(codec.NewDecoder(value), &horizon)
+		horizon := DecodeHorizon(value).CreatedAt
 		if rowCount++; rowCount == 1 || horizon < earliest {
 			earliest = horizon
 		}

@@ -94,7 +94,7 @@ func TestMovedLongTokenDelaysTokensOnlyToItsHorizon(t *testing.T) {
 	startTime := d.position.Timestamp.Add(longTokenRetention / 2)
 	d.sweepAt(startTime, 0)
 	for slot := range allSlots.IterateSlots() { // Each slot of a new partition comes with a horizon.
-		horizon := rowformat.Row{StorageKey: rowformat.AppendSlotPrefix(nil, rowformat.RowHorizon, slot.First), Value: rowformat.EncodeHorizon(order.ConvertTimestamp(startTime))}
+		horizon := rowformat.Row{StorageKey: rowformat.AppendSlotPrefix(nil, rowformat.RowHorizon, slot.First), Value: rowformat.EncodeHorizon(rowformat.Horizon{CreatedAt: order.ConvertTimestamp(startTime)})}
 		operation, err := command.CompileRows([]rowformat.Row{horizon}, command.RowOptions{Mode: command.RowModeCopy})
 		testutil.RequireNoError(t, err)
 		d.executeOperation(operation)
