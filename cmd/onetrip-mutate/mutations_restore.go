@@ -91,7 +91,7 @@ var restoreMutations = []mutation{
 		"testing/nodesim.TestRestoreOfSalvageAtClockThatIsAheadRepeatsNoToken"},
 	{"salvage clock: the start time dates the tokens", "backup/restore_token.go",
 		"if !b.IsSalvage {", "if b.IsSalvage {\nreturn b.StartTime.UnixMilli()\n} else {",
-		"testing/nodesim.TestResolveSettlesNewTokenAfterSalvageAtClockThatIsBehind"},
+		"backup.TestStateTimeOfASalvage"},
 	{"salvage clock: a time from before a step back is printed", "backup/salvage_plan.go",
 		"if survivor.MayPrecedeStepBack {", "if false {",
 		"testing/nodesim.TestSalvagePrintsNoTimeFromBeforeAStepBack"},

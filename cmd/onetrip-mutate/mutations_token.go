@@ -125,4 +125,7 @@ var tokenMutations = []mutation{
 	{"token jump: RESOLVE ignores the retention of the last expiry", "command/token_jump.go",
 		" && age >= last.Retention", "",
 		"testing/nodesim.TestResolveSettlesWriteFromBeforeARestartUnderAConstantRetention"},
+	{"token jump: a restore keeps a future horizon", "backup/restore_token.go",
+		"horizon.LastExpiry.Retention == 0", "horizon.LastExpiry.Retention >= 0",
+		"testing/nodesim.TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack"},
 }

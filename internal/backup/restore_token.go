@@ -83,3 +83,16 @@ func shiftClientToken(row rowformat.Row, shift order.Milliseconds) rowformat.Row
 	}
 	return row
 }
+
+// limitHorizon moves a horizon that is after the start of the job back to it, as after a step back of the clocks. It returns any
+// other row unchanged, and a horizon without a LastExpiry, which RESOLVE needs if the cluster is behind and later jumps ahead.
+func (r *restoreRun) limitHorizon(row rowformat.Row) rowformat.Row {
+	if row.StorageKey[0] != rowformat.RowHorizon {
+		return row
+	}
+	horizon := rowformat.DecodeHorizon(row.Value)
+	if horizon.LastExpiry.Retention == 0 {
+		return row
+	}
+	return row.ShiftTimes(min(order.Milliseconds(r.job.StartTime.UnixMilli())-max(horizon.CreatedAt, horizon.LastExpiry.CreatedAt), 0))
+}

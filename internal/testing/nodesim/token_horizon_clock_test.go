@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/backup"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -31,11 +30,11 @@ func runAfterDroppedToken(t *testing.T, body func(t *testing.T, p procedure, wri
 }
 
 func TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack(t *testing.T) {
-	runAfterDroppedToken(t, func(t *testing.T, p procedure, _ time.Time) {
+	runAfterDroppedToken(t, func(_ *testing.T, p procedure, _ time.Time) {
 		p.restoreFromBackup(-clockStep)
 		time.Sleep(time.Minute)
 		p.waitForReply(p.Sites[0][0], "sold", "GET", "seat")
-		knownissue.ExpectFailure(t, func() error { return p.checkReply("[aborted]", "[forgotten]", "RESOLVE", "seat", "unused", 1) })
+		p.requireFirstReply(p.Sites[0][0], "[aborted]", "RESOLVE", "seat", "unused", 1)
 	})
 }
 
@@ -61,9 +60,10 @@ func (p procedure) requireResolution(expected, token string, sendTime time.Time)
 
 func TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention(t *testing.T) {
 	for name, prepareReboot := range map[string]func(p procedure){
-		"at once":         func(procedure) {},
-		"after a restore": func(p procedure) { p.restoreFromBackup(0) },
-		"after a restart": func(p procedure) { rebootWithSkew(0, p.ListMachines()...) },
+		"at once":                            func(procedure) {},
+		"after a restore":                    func(p procedure) { p.restoreFromBackup(0) },
+		"after a restore with clocks behind": func(p procedure) { p.restoreFromBackup(-clockStep) },
+		"after a restart":                    func(p procedure) { rebootWithSkew(0, p.ListMachines()...) },
 		"after a jump under the shorter retention": func(p procedure) {
 			p.scenario.TokenRetention = stepSettlingDuration
 			rebootWithSkew(clockStep, p.ListMachines()...)
