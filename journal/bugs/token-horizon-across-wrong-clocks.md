@@ -1,6 +1,6 @@
 # A token horizon keeps its date when the time jumps
 
-**Found by** a model that reviewed the [dates of a salvage](salvage-at-wrong-clock-makes-resolve-forget.md). Both cases are open, and 05be01f4 has both.
+**Found by** a model that reviewed the [dates of a salvage](salvage-at-wrong-clock-makes-resolve-forget.md). Both cases are fixed from cluster version 2 on, and 05be01f4 has both.
 
 `RESOLVE` compares a slot's horizon with the present lower end minus the client's age. That is exact only while the time has followed the real time since the horizon's date.
 
@@ -13,10 +13,11 @@
 
 **Failed attempt.** The restore lowered each horizon to its own start, and the replies were `aborted` after 33 s. But a restore cannot tell a source that was ahead from a destination that is behind.
 A destination that was 2 h behind, had a longer retention, and then rebooted with right clocks replied `aborted` for a committed write. Without the change it replied `forgotten`.
-On top of the [third attempt](#third-attempt-the-retention-in-the-horizon) below, the change is safe in that case: the test passes, and the destination that was behind replies `forgotten`.
-It then lowers only horizons that have a last expiry. It was not kept, since it depends on that attempt.
 
-**Test.** `nodesim.TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack` is expected to fail.
+**Fix.** On top of the [third attempt](#third-attempt-the-retention-in-the-horizon) below, the change is safe in that case: the test passes, and the destination that was behind replies `forgotten`.
+It lowers only horizons that have a last expiry.
+
+**Test.** `nodesim.TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack`.
 
 ## A reboot with clocks ahead and a longer retention
 
@@ -32,14 +33,14 @@ A restore between the expiry and the reboot does not prevent it: the simulator t
 - In run A they boot at once, with clocks 2 h ahead. The client resolves X with its true age, which is between the retentions.
 - In run B they boot 2 h later, with right clocks. The client has used X again near the end of the outage, for a write that reached no node. It resolves X with the same age.
 
-The disks, clock readings and requests are equal, so the replies are. Run B gets `aborted` today, as [documented](../../docs/commands.md#resolve), and run A must get `forgotten`.
+The disks, clock readings and requests are equal, so the replies are. Run B got `aborted`, and run A must get `forgotten`.
 So a safe rule exists, but it also replies `forgotten` to some writes that were sent before a restart with right clocks.
 
 **Failed attempts.** Both were built for cluster version 2. The proposer added its `GetTokenJumpTime` J to a `RESOLVE`, as the instruction's upper bound.
 If the age reached back before J, the executor lowered the write's date by J minus the later of the horizon and the bound's deadline, which is the largest possible jump.
 The first attempt did that for every horizon. The second did it only for the bound and the token's expired record, and not for the slot's horizon row.
 
-| Simulated case, one seed each | Expected | Today | Every horizon | Bound only |
+| Simulated case, one seed each | Expected | Before | Every horizon | Bound only |
 | --- | --- | --- | --- | --- |
 | Retention raised from 5 s to 1 h, all sites reboot 2 h ahead, committed write | `forgotten` | **`aborted`** | `forgotten` | `forgotten` |
 | The same, with a restore before the reboot | `forgotten` | **`aborted`** | `forgotten` | **`aborted`** |
@@ -53,11 +54,11 @@ With real processes, both attempts replied `forgotten` in the case of the sympto
   so nothing shows that they outlasted the age. From the code, a slot move has the same effect, until the destination's bound has passed the horizon by the age and the margin.
 - The second leaves the wrong reply for horizon rows, which a restore, a slot move and the expiry index write. It also changes the third case.
 
-**Test.** `nodesim.TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention` is expected to fail.
+**Test.** `nodesim.TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention`, and the two tests after it.
 
 ### Third attempt: the retention in the horizon
 
-It removed the wrong reply in each case that was run. It was not kept, because `RESOLVE` then replies `forgotten` under right clocks after a raise of the retention, as the two runs above require of any fix.
+This is the fix. `RESOLVE` now replies `forgotten` under right clocks after a raise of the retention, as the two runs above require of any fix.
 
 **Rule.** A token lasts its retention in real time (S11). So every expired token is at least as old as the retention of the youngest one, whatever the cluster time has done since.
 
@@ -68,7 +69,7 @@ It removed the wrong reply in each case that was run. It was not kept, because `
 
 The row stores the retention, not the token time of the expiry. From the code, the bound's deadline includes a jump once the token clock has followed it, so the deadline minus the horizon can overstate the age.
 
-| Simulated case | Expected | Today | Third attempt |
+| Simulated case | Expected | Before | Third attempt |
 | --- | --- | --- | --- |
 | Retention raised from 5 s to 1 h, all sites reboot 2 h ahead, committed write | `forgotten` | **`aborted`** | `forgotten` |
 | The same after a restart, a slot move, a restore, or a restore with clocks 2 h behind | `forgotten` | **`aborted`** | `forgotten` |
@@ -88,5 +89,3 @@ That lasts until a token with the longer retention has expired in the partition.
 A backup with such horizons also needs cluster version 2, and tokens that expired before the finalization keep the wrong reply.
 
 The tests of the executor, the row formats and the state machine passed, as did the rolling upgrades with their rollbacks, and the fixtures of every release.
-
-**Conclusion.** No fix keeps every reply under right clocks. The choice is between `aborted` for a committed write after two rare events, and `forgotten` for some writes from before a restart that follows a raise.
