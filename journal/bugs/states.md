@@ -184,8 +184,12 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a `CHECK` of a suffix of the written key is refused | Open; the fix stays, since the old bug sold a seat twice | [check-of-a-suffix-key-is-refused](check-of-a-suffix-key-is-refused.md) |
 | Regression: ioredis without its name changed its master, and lost a `WATCH` | Fixed † | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | A pipeline of go-redis that is aligned to its buffer escapes a refusal | Open, as part of L6 | [resent-pipeline-is-reordered](resent-pipeline-is-reordered.md) |
-| `RESOLVE` aborts a committed write after a reboot with clocks ahead | Open; two fixes made it forget under right clocks | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
-| `RESOLVE` forgets new tokens after a restore across a step back | Open; a fix was unsafe | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
+| `RESOLVE` aborts a committed write after a reboot with clocks ahead | Partly †: tokens that expired before the finalization. It replies `forgotten` more often after a raise of the retention | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
+| `RESOLVE` forgets new tokens after a restore across a step back | Fixed † | [token-horizon-across-wrong-clocks](token-horizon-across-wrong-clocks.md) |
 | Regression: the finalization moves ioredis without its name, which loses a `WATCH` once | Open; the fix stays, since the old loss recurred | [cart-is-reordered-at-shard-addresses](cart-is-reordered-at-shard-addresses.md) |
 | Regression: a node with an open interval refuses an `MGET` of an expired cart | Open; the fix stays, since the old bug ended holds early | [time-of-one-partition-ends-keys-of-another](time-of-one-partition-ends-keys-of-another.md) |
 | Regression: a burst of carts got `-UNKNOWN` under `leaderless` | Fixed by undoing its cause | [service-resumes-late-after-pauses](service-resumes-late-after-pauses.md) |
+| A backup test asked the wrong node for a deadline | Fixed | [backup-test-reads-deadline-of-another-node](backup-test-reads-deadline-of-another-node.md) |
+| A chain of reads that a slot move held was refused | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
+| A refused read made a slot move refuse an earlier command | Fixed | [slot-move-fails-pipelined-transactions](slot-move-fails-pipelined-transactions.md) |
+| A starting node listed half of a transaction | Fixed † | [starting-node-divides-listing](starting-node-divides-listing.md) |

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -19,13 +21,33 @@ func runAfterDroppedToken(t *testing.T, body func(t *testing.T, p procedure, wri
 	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.scenario.TokenRetention = stepSettlingDuration
 		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
-		writeTime := time.Now()
-		for index := range 12 {
-			p.waitForReply(p.Sites[0][0], "OK", "ONCE", fmt.Sprint("token", index), "SET", "seat", "sold")
-			time.Sleep(stepSettlingDuration / 2)
-		}
-		p.scenario.TokenRetention = time.Hour
-		body(t, p, writeTime)
+		body(t, p, p.dropFirstToken())
+	})
+}
+
+func (p procedure) dropFirstToken() (writeTime time.Time) {
+	writeTime = time.Now()
+	for index := range 12 {
+		p.waitForReply(p.Sites[0][0], "OK", "ONCE", fmt.Sprint("token", index), "SET", "seat", "sold")
+		time.Sleep(stepSettlingDuration / 2)
+	}
+	p.scenario.TokenRetention = time.Hour
+	return writeTime
+}
+
+func TestResolveAbortsNoDroppedTokenUnderClusterVersion1(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.scenario.TokenRetention = stepSettlingDuration
+		p.bootstrapWithVersion(formats.FirstCluster)
+		writeTime := p.dropFirstToken()
+		rebootWithSkew(clockStep, p.ListMachines()...)
+		p.waitForReply(p.Sites[0][0], "sold", "GET", "seat")
+		knownissue.ExpectFailure(t, func() error {
+			if reply := p.runCommand(p.Sites[0][0], "RESOLVE", "seat", "token0", int(time.Since(writeTime).Seconds())+1); reply != "[forgotten]" {
+				return fmt.Errorf("RESOLVE of a committed write replies %q; expected [forgotten]", reply)
+			}
+			return nil
+		})
 	})
 }
 
