@@ -6,6 +6,12 @@ import "slices"
 // IsReturnable that cannot start gets OutcomeReturned, instead of waiting for its timeout.
 func (r *Replica) SetReturningRequests(isReturning bool) {
 	if r.learner.isReturningRequests && !isReturning {
+		r.requests.sortUnassigned()
+		for _, q := range r.requests.unassigned {
+			if q.hasReturnedPredecessor() { // The next flush would no longer see that.
+				q.returnRequest()
+			}
+		}
 		for _, q := range r.requests.unassigned {
 			q.isReturned = false // Its resent copy, which follows it, would be returned again at every flush.
 		}

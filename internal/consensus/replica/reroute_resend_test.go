@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,4 +37,23 @@ func TestServingReplicaRunsRequestThatItHasReturned(t *testing.T) {
 	passCloseDeadline(a, b, c)
 	passCloseDeadline(a, b, c)
 	a.requireValue("xy")
+}
+
+// The router would have to refuse the returned write, since the read has overtaken it.
+func TestSuccessorsOfReturnedRequestAreReturnedIfReplicaServesAgainBeforeItsFlush(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	a.SetReturningRequests(true)
+	var outcomes []Outcome
+	for _, isRead := range []bool{false, true, false} {
+		a.Submit(a.getClock(), Request{
+			Session: SessionID{1, 1}, IsReturnable: true, IsRead: isRead,
+			Keys: []order.KeyHash{1}, Payload: []byte("x"), Done: func(answer Result) { outcomes = append(outcomes, answer.Outcome) },
+		})
+	}
+	a.requests.unassigned[0].returnRequest() // as a partner's refusal does between flushes
+	a.SetReturningRequests(false)
+	a.sendTo()
+	if expected := slices.Repeat([]Outcome{OutcomeReturned}, 3); !slices.Equal(outcomes, expected) {
+		t.Errorf("the outcomes are %v; expected %v", outcomes, expected)
+	}
 }
