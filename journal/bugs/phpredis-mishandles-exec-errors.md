@@ -29,7 +29,7 @@ The timer decides nothing about safety. The node stops reading before it sends t
 A client is exempt once it has sent a library name, `HELLO 3`, `COMMAND`, or any request after a failed `EXEC`. A shorter timeout would help PHP, but disconnect more of the
 other clients. PHP programs avoid the wait with `onetrip_exec`.
 
-**Not changed.** Inside `pipeline()`, the plain client returns an empty array for the failed transaction, and shifts nothing.
+**Not changed.** Inside `pipeline()`, the plain client [returns an empty array](phpredis-pipeline-hides-exec-error.md) for the failed transaction.
 
 **Tests.** `clients.TestPhpredisReportsFailedCheckAndKeepsLaterReplies`, and `server/stepwise_exec_test.go`.
 

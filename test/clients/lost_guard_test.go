@@ -25,3 +25,9 @@ func TestGlideAndNodeRedisKeepTheGuardOfATransaction(t *testing.T) {
 		requireNoOutput(t, runNodeScript(t, "prefixed_check.js", "node-redis", address))
 	})
 }
+
+func TestIoredisIsRefusedEveryCommandWhoseKeysItDoesNotKnow(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	requireNoOutput(t, runNodeScript(t, "own_commands.js", "ioredis", address))
+}

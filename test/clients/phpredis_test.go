@@ -7,9 +7,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -83,4 +86,54 @@ func TestPhpredisWithAPrefixCannotHoldASoldSeat(t *testing.T) {
 		})
 	}
 	t.Run("FCALL without _prefix", func(t *testing.T) { expectPrintedError(t, runPHPScript(t, "prefixed_check.php", "FCALL", address)) })
+}
+
+// startPublishing publishes on channel until t ends.
+func startPublishing(t *testing.T, address, channel string) {
+	publisher := newPlainClient(t, &redis.Options{Addr: address})
+	var publishing sync.WaitGroup
+	t.Cleanup(publishing.Wait)
+	publishing.Go(func() {
+		for timer.SleepFor(t.Context(), 50*time.Millisecond) == nil {
+			publisher.Publish(t.Context(), channel, "held") // The next one replaces a refused message.
+		}
+	})
+}
+
+func TestPhpredisSubscriberThrowsIfItIsClosedDuringItsCallback(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	for _, class := range []string{"Redis", "RedisCluster"} {
+		t.Run(class, func(t *testing.T) {
+			startPublishing(t, address, class+":changes")
+			requireNoOutput(t, runPHPScript(t, "subscriber.php", class, address))
+		})
+	}
+}
+
+// The bug shows only if the close arrives before the callback returns.
+func TestPhpredisSubscriberThrowsAfterClientKill(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	startPublishing(t, address, "changes")
+	output := runPHPScript(t, "killed_subscriber.php", "changes", address)
+	knownissue.ExpectIntermittentFailure(t, func() error { return parsePrintedError(output) })
+}
+
+func TestPhpredisReportsFailedCheckInsideAPipeline(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	t.Run("FCALL", func(t *testing.T) { requireNoOutput(t, runPHPScript(t, "pipelined_multi.php", "FCALL", address)) })
+	t.Run("MULTI", func(t *testing.T) { expectPrintedError(t, runPHPScript(t, "pipelined_multi.php", "MULTI", address)) })
+}
+
+func TestPhpredisClusterRunsNoPartOfAnInterruptedMulti(t *testing.T) {
+	t.Parallel()
+	seed := startShardedCluster(t)
+	t.Run("client address", func(t *testing.T) {
+		requireNoOutput(t, runPHPScript(t, "interrupted_multi.php", "seat:1", seed.ClientAddress))
+	})
+	t.Run("shard address", func(t *testing.T) {
+		expectPrintedError(t, runPHPScript(t, "interrupted_multi.php", "seat:2", seed.ShardAddress))
+	})
 }

@@ -23,10 +23,10 @@ var (
 	singleMasterLibraries = []string{"go-redis", "ioredis", "redis-py"}
 )
 
-// isOwnCommand reports whether Redis lacks the command, so that no library knows its keys.
+// isOwnCommand reports whether Redis lacks the command, so that a library for Redis does not know its keys.
 func isOwnCommand(spec *registry.Spec) bool {
 	switch spec.Name {
-	case "once", "resolve", "onexpire", "staleget", "check", "token":
+	case "once", "resolve", "onexpire", "staleget", "check", "token", "xbacklog", "delifeq":
 		return true
 	}
 	return false
@@ -47,8 +47,10 @@ func (c *connection) checkLibrary(spec *registry.Spec) error {
 
 // checkRouting returns an error for one of Onetrip's own commands outside MULTI, if the client may have several masters.
 // That depends on the site's members and not on its serving nodes, since the client's topology can have any age.
+// DELIFEQ is exempt: it is a command of Valkey, which valkey-glide has a method for and routes by its key.
 func (c *connection) checkRouting(spec *registry.Spec) error {
-	if !c.isShard || !isOwnCommand(spec) || slices.ContainsFunc(singleMasterLibraries, c.hasLibraryName) || !c.server.view.Load().hasSeveralNodes {
+	if !c.isShard || !isOwnCommand(spec) || spec.Name == "delifeq" ||
+		slices.ContainsFunc(singleMasterLibraries, c.hasLibraryName) || !c.server.view.Load().hasSeveralNodes {
 		return nil
 	}
 	return fmt.Errorf("ERR %s was not run: a client library may send it to another shard_address than the other commands of its key, "+

@@ -27,14 +27,15 @@ func TestShardAddressRefusesOwnCommandsInEveryTopology(t *testing.T) {
 			sharded.Reconfigure(layout)
 			for _, key := range []string{"a", "b"} {
 				for _, client := range []*testClient{earlier, sharded.connectClient()} {
-					client.runScript("ONCE id INCR "+key+refusal, "RESOLVE "+key+" id 1"+refusal, "STALEGET "+key+refusal, "ONEXPIRE "+key+" {"+key+"}n 1"+refusal)
+					client.runScript("ONCE id INCR "+key+refusal, "RESOLVE "+key+" id 1"+refusal, "STALEGET "+key+refusal, "ONEXPIRE "+key+" {"+key+"}n 1"+refusal,
+						"XBACKLOG STREAMS "+key+" 0"+refusal)
 				}
 			}
 			earlier.runScript("INCR b => 1", formatExecCall("TOKEN b id", "INCR b")+" => [OK 2]", formatExecCall("STALEGET b")+" => [[2]]",
 				"MULTI => OK", "CHECK b EXISTS => QUEUED", "INCR b => QUEUED", "EXEC => [OK 3]")
 			plain.connectClient().runScript("ONCE plain INCR b => 4")
 			sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME go-redis => OK", "ONCE named INCR b => 5")
-			sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME GlideJS => OK", "ONCE glide INCR b"+refusal)
+			sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME GlideJS => OK", "ONCE glide INCR b"+refusal, "DELIFEQ b 5 => 1")
 		})
 	}
 }
