@@ -193,3 +193,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A chain of reads that a slot move held was refused | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
 | A refused read made a slot move refuse an earlier command | Fixed | [slot-move-fails-pipelined-transactions](slot-move-fails-pipelined-transactions.md) |
 | A starting node listed half of a transaction | Fixed † | [starting-node-divides-listing](starting-node-divides-listing.md) |
+| phpredis's cluster client runs part of a `MULTI` | Open; a fix hid the slots' owners from every program | [phpredis-cluster-splits-multi](phpredis-cluster-splits-multi.md) |
+| phpredis hides a failed `EXEC` in a pipeline | Open; each reply that it notices breaks other clients | [phpredis-pipeline-hides-exec-error](phpredis-pipeline-hides-exec-error.md) |
+| A phpredis subscriber misses its close | Partly: not an aborted connection | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
+| A key prefix skipped `XBACKLOG` and `DELIFEQ` | Fixed by a refusal | [key-prefix-skips-xbacklog-and-delifeq](key-prefix-skips-xbacklog-and-delifeq.md) |
