@@ -144,6 +144,8 @@ type redisProxy struct {
 	// onSecondScan, unless nil, is called before the second SCAN is forwarded, whose connection is then closed.
 	onSecondScan func()
 	scanCount    atomic.Int64
+	// backendMutex delays new connections during onSecondScan. Otherwise a client can exhaust its retries while the backend restarts.
+	backendMutex sync.Mutex
 	// oldText in a reply is replaced by newText, which must have the same size.
 	oldText, newText string
 }
@@ -156,7 +158,9 @@ func (p *redisProxy) startProxy(t *testing.T, backend *testRedis) (address strin
 	t.Cleanup(func() { _ = listener.Close(); goroutines.Wait() })
 	goroutines.Go(func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			p.backendMutex.Lock()
 			server, err := net.Dial("tcp", p.backend.Load().Options().Addr)
+			p.backendMutex.Unlock()
 			if err != nil {
 				_ = client.Close()
 				continue
@@ -173,6 +177,8 @@ func (p *redisProxy) forwardBytes(from, to net.Conn) {
 	buffer := make([]byte, 64<<10)
 	for size, err := from.Read(buffer); err == nil; size, err = from.Read(buffer) {
 		if p.onSecondScan != nil && bytes.Contains(buffer[:size], []byte("$4\r\nscan\r\n")) && p.scanCount.Add(1) == 2 {
+			p.backendMutex.Lock()
+			defer p.backendMutex.Unlock()
 			p.onSecondScan()
 			return
 		}
