@@ -173,7 +173,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 		readHolds = append(readHolds, fmt.Sprint("{e}hold", index))
 	}
 	target.expectReply("0", readHolds...)
-	if stock, err := client.Get(t.Context(), "{e}stock").Int(); stock <= 100 || stock > 100+2*500 {
+	if stock, err := readReply(t, client, "GET", "{e}stock").Int(); stock <= 100 || stock > 100+2*500 {
 		t.Fatalf("the stock is %d, %v; expected the refunds of only the holds that were read", stock, err)
 	}
 	_, err = CreateBackup(t.Context(), target.getOptions(0), t.TempDir())
@@ -182,8 +182,8 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	requireContains(t, target.runExecutable(0, "restore", "--input", directory), "resuming the restore", fmt.Sprintf("(%d keys", manifest.KeyCount))
 	target.expectReply("3", "DBSIZE")
 	target.expectReply(fmt.Sprintf("[%d %d 200]", 100+2*holdCount, 100+holdCount), "MGET", "{e}stock", "{e}closed", "{e}chained")
-	if lifetime := client.TTL(t.Context(), "{e}chained").Val(); lifetime <= 0 {
-		t.Errorf("the counter has the TTL %v, expected its own", lifetime)
+	if lifetime, err := readReply(t, client, "TTL", "{e}chained").Int(); lifetime <= 0 {
+		t.Errorf("the counter has the TTL %d, %v; expected its own", lifetime, err)
 	}
 }
 

@@ -106,7 +106,9 @@ func TestTransfersSpanAClockStepButNotItsAcceptance(t *testing.T) {
 			target.expectReply("1", "GET", "hold0")
 			client, holdCountsByDelay := target.connectClient(), map[time.Duration]int{}
 			for index := range holdCount {
-				holdCountsByDelay[(client.PTTL(t.Context(), fmt.Sprint("hold", index)).Val()-holdDuration).Round(10*time.Minute)]++
+				milliseconds, err := readReply(t, client, "PTTL", fmt.Sprint("hold", index)).Int64()
+				testutil.RequireNoError(t, err)
+				holdCountsByDelay[(time.Duration(milliseconds)*time.Millisecond-holdDuration).Round(10*time.Minute)]++
 			}
 			if exactCount, lateCount := holdCountsByDelay[0], holdCountsByDelay[2*holdDuration]; min(exactCount, lateCount) == 0 || exactCount+lateCount != holdCount {
 				t.Errorf("the holds have the delays %v; expected none before the step, and the step after it", holdCountsByDelay)

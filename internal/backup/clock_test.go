@@ -105,7 +105,7 @@ func checkTransferredDeadlines(t *testing.T, isOpen bool) {
 			_, err = RestoreBackup(t.Context(), target.getOptions(1), directory)
 			testutil.RequireNoError(t, err)
 			target.expectReply(fmt.Sprint(deadline), "PEXPIRETIME", "absolute")
-			if restored, err := target.connectClient().Do(t.Context(), "PEXPIRETIME", "relative").Int64(); err != nil || restored < deadline {
+			if restored, err := readReply(t, target.connectClient(), "PEXPIRETIME", "relative").Int64(); err != nil || restored < deadline {
 				t.Errorf("the restored deadline is %d, %v; expected at least %d", restored, err, deadline)
 			}
 			target.expectReply("[committed 1]", "RESOLVE", "orders", "order", 600)

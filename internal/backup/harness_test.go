@@ -89,6 +89,16 @@ func (c *testCluster) runCommands(commands ...[]any) {
 	}
 }
 
+// readReply repeats a read until it gets no error, since a node whose process is delayed can refuse any attempt.
+func readReply(t *testing.T, client *redis.Client, arguments ...any) (reply *redis.Cmd) {
+	t.Helper()
+	waitUntil(t, func() error {
+		reply = client.Do(t.Context(), arguments...)
+		return reply.Err()
+	})
+	return reply
+}
+
 // expectReply waits until a read gives the expected reply, as fmt prints it.
 func (c *testCluster) expectReply(expected string, arguments ...any) {
 	c.t.Helper()

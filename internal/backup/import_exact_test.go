@@ -18,7 +18,7 @@ func TestResumedImportKeepsCounterOfSeatThatAClientHolds(t *testing.T) {
 		_, err := importFileWithOptions(ctx, ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, path)
 		return err
 	})
-	c.runCommands([]any{"DECR", "{s}stock"}, []any{"SET", "{s}seat", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
+	c.runCommands([]any{"ONCE", "hold", "DECR", "{s}stock"}, []any{"SET", "{s}seat", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
 	requireContains(t, c.runExecutable(1, "import", "--input", path, "--overwrite"), "no key was imported", "which the source does not give it")
 	c.expectReply("0", "GET", "{s}stock")
 }

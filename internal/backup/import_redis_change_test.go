@@ -191,7 +191,7 @@ func TestRedisImportChecksTheServer(t *testing.T) {
 		majorVersion := server.InfoMap(t.Context()).Item("Server", "redis_version")[:1]
 		server.runCommand("SET", "relative", "value", "PXAT", deadline)
 		c.runExecutable(0, "import", "--from-redis", (&redisProxy{oldText: "redis_version:" + majorVersion, newText: "redis_version:6"}).startProxy(t, server))
-		if actual, err := c.connectClient().Do(t.Context(), "PEXPIRETIME", "relative").Int64(); err != nil || actual < deadline || actual > deadline+maxDeadlineError.Milliseconds() {
+		if actual, err := readReply(t, c.connectClient(), "PEXPIRETIME", "relative").Int64(); err != nil || actual < deadline || actual > deadline+maxDeadlineError.Milliseconds() {
 			t.Fatalf("PEXPIRETIME replied %d, %v; expected %d or slightly more", actual, err, deadline)
 		}
 	})

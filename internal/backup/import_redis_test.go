@@ -48,7 +48,8 @@ func TestRedisImport(t *testing.T) {
 			return err
 		}
 		client := c.connectClient()
-		initialCount := client.DBSize(t.Context()).Val()
+		initialCount, err := readReply(t, client, "DBSIZE").Int64()
+		testutil.RequireNoError(t, err)
 		c.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > initialCount+keyCount*2/3 }, runImport)
 		// The resumed import must not write this key again.
 		deletedLine := c.exportLines("sharded")[0]

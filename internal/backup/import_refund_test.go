@@ -37,7 +37,7 @@ func buildStockLine(tag string) string {
 func (c *testCluster) expectFinalStock(tag, expected string) {
 	c.t.Helper()
 	testutil.WaitUntil(c.t, "the holds are removed", func() bool { return len(c.exportLines("{"+tag+"}hold")) == 0 })
-	if reply, err := c.connectClient().MGet(c.t.Context(), "{"+tag+"}stock").Result(); err != nil || fmt.Sprint(reply...) != expected {
+	if reply, err := readReply(c.t, c.connectClient(), "MGET", "{"+tag+"}stock").Slice(); err != nil || fmt.Sprint(reply...) != expected {
 		c.t.Fatalf("the stock is %v, %v; expected %s", reply, err, expected)
 	}
 }

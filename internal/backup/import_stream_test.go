@@ -20,6 +20,7 @@ import (
 func buildStreamCommands(prefix string) [][]any {
 	key := prefix + "stream"
 	return [][]any{
+		{"DEL", key, key + "empty"}, // runCommands may repeat the batch.
 		{"EVAL", "for index = 1, 1500 do redis.call('xadd', KEYS[1], index, 'z', index, 'a', '', 'z', 2) end return 1", 1, key},
 		{"XADD", key, "*", "\xff", make([]byte, 5000)}, {"XGROUP", "CREATE", key, "mail", 0}, {"XGROUP", "CREATE", key, "\xff", "$"},
 		{"XREADGROUP", "GROUP", "mail", "ana", "COUNT", 700, "STREAMS", key, ">"}, {"XCLAIM", key, "mail", "\xfe", 0, 5, 7, "IDLE", 60_000},
@@ -36,8 +37,7 @@ func describeStreams(t *testing.T, client *redis.Client, prefix string) (descrip
 	client = redis.NewClient(&options)
 	defer func() { _ = client.Close() }()
 	for _, name := range []string{"stream", "streamempty"} {
-		reply, err := client.Do(t.Context(), "XINFO", "STREAM", prefix+name, "FULL", "COUNT", 0).Result()
-		testutil.RequireNoError(t, err)
+		reply := readReply(t, client, "XINFO", "STREAM", prefix+name, "FULL", "COUNT", 0).Val()
 		descriptions = append(descriptions, storageInfoField.ReplaceAllString(fmt.Sprint(name, reply), ""))
 	}
 	return descriptions
