@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -250,22 +251,28 @@ func (s *Server) UpdateCutLease(ctx context.Context, lease admin.CutLease) (stru
 	if lease.IsReleased {
 		go s.broadcastLease(ctx, lease)
 	} else if !s.broadcastLease(ctx, lease) && !lease.IsForSalvage {
-		return struct{}{}, fmt.Errorf("%w: the node does not reach a majority of the nodes", admin.ErrUnavailable)
+		return struct{}{}, fmt.Errorf("%w: the node does not reach a majority of the nodes, or of each partition's replicas", admin.ErrUnavailable)
 	}
 	return struct{}{}, nil
 }
 
 // broadcastLease outlives ctx. A node that misses the call keeps its previous lease.
+// hasMajority means that most replicas of each partition have the lease, or most nodes, as during the outage of one partition.
 func (s *Server) broadcastLease(ctx context.Context, lease admin.CutLease) (hasMajority bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*s.Calls.GetDialTimeout())
 	defer cancel()
-	nodes, successCount := s.Views.GetPlacement().GetNodes(), 0
-	for _, outcome := range rpc.CallNodes[struct{}](ctx, s.Calls, nodes, methodUpdateCutLease, lease) {
-		if outcome.Err == nil {
-			successCount++
-		}
+	layout := s.Views.GetPlacement()
+	nodes, hasConfirmed := layout.GetNodes(), map[config.NodeID]bool{}
+	for index, outcome := range rpc.CallNodes[struct{}](ctx, s.Calls, nodes, methodUpdateCutLease, lease) {
+		hasConfirmed[nodes[index]] = outcome.Err == nil
 	}
-	return 2*successCount > len(nodes)
+	lacksMajority := func(group []config.NodeID) bool {
+		confirmed := slices.DeleteFunc(slices.Clone(group), func(node config.NodeID) bool { return !hasConfirmed[node] })
+		return 2*len(confirmed) <= len(group)
+	}
+	return !lacksMajority(nodes) || !slices.ContainsFunc(layout.GetPartitionIDs(), func(id placement.PartitionID) bool {
+		return lacksMajority(layout.GetReplicaNodes(id))
+	})
 }
 
 // leaseResult is the result of methodUpdateCutLease.
