@@ -143,7 +143,7 @@ func (r *Replay) addChange(change *changehistory.RowChange) error {
 func (r *Replay) ScanRows(slots rowstream.SlotRange, scanSnapshot func(visit func(rowformat.Row) error) error, visit func(rowformat.Row) error) error {
 	state, rows := r.partitions[r.log.base.Slots.FindRun(slots.FirstSlot).Owner], rowMap{}
 	err := scanSnapshot(func(row rowformat.Row) error {
-		rows[string(row.StorageKey)] = slices.Clone(row.ConvertToUnixTime(-state.unixOffset).Value)
+		rows[string(row.StorageKey)] = slices.Clone(row.ShiftTimes(order.ConvertDuration(-state.unixOffset)).Value)
 		return nil
 	})
 	if err == nil {
