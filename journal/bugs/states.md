@@ -197,3 +197,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | phpredis hides a failed `EXEC` in a pipeline | Open; each reply that it notices breaks other clients | [phpredis-pipeline-hides-exec-error](phpredis-pipeline-hides-exec-error.md) |
 | A phpredis subscriber misses its close | Partly: not an aborted connection | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
 | A key prefix skipped `XBACKLOG` and `DELIFEQ` | Fixed by a refusal | [key-prefix-skips-xbacklog-and-delifeq](key-prefix-skips-xbacklog-and-delifeq.md) |
+| An import test failed when Redis restarted slowly | Fixed | [redis-restart-outlasts-retries-in-test](redis-restart-outlasts-retries-in-test.md) |
+| The test of a CPU resize missed a thread | Fixed | [resize-test-misses-a-thread](resize-test-misses-a-thread.md) |
+| Two tests of stale reads assumed one step | Fixed | [stale-read-tests-assume-one-step](stale-read-tests-assume-one-step.md) |
+| A successor overtook a returned piece | Fixed | [successor-overtakes-returned-piece](successor-overtakes-returned-piece.md) |
+| A burst on a large value is sometimes refused on a busy host | Open; seen only in a test, and not traced | [burst-on-large-value-evicts-origin](burst-on-large-value-evicts-origin.md) |
