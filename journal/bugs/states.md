@@ -202,3 +202,6 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Two tests of stale reads assumed one step | Fixed | [stale-read-tests-assume-one-step](stale-read-tests-assume-one-step.md) |
 | A successor overtook a returned piece | Fixed | [successor-overtakes-returned-piece](successor-overtakes-returned-piece.md) |
 | A burst on a large value is sometimes refused on a busy host | Open; seen only in a test, and not traced | [burst-on-large-value-evicts-origin](burst-on-large-value-evicts-origin.md) |
+| A follower needed a majority of the nodes | Fixed | [follower-needs-majority-of-nodes](follower-needs-majority-of-nodes.md) |
+| The maximum deadline is lowered | Partly: not in a running cluster after a step back | [maximum-deadline-is-lowered](maximum-deadline-is-lowered.md) |
+| A long pipeline on common keys of several partitions is refused | Open; a fix slowed other pipelines about 18 times | [pipeline-on-hot-keys-is-refused](pipeline-on-hot-keys-is-refused.md) |
