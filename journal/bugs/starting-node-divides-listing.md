@@ -17,3 +17,22 @@ A refusal would have been shorter, but would have failed listings during each gr
 
 **Tests.** Those of `router/listing_test.go`, with three mutations. The row for `DBSIZE` of `TestRepliesOfPartsAreMerged` now runs under cluster version 1, the only one that merges such parts in the router.
 The node's own choice now only selects the site, so its mutation names the test of that.
+
+## A disk from before the finalization
+
+**Found** by a model that tested the fix above.
+
+**Symptom.** A node started on a copy of its directory from before `upgrade finalize`. For about 100 ms, `DBSIZE` replied 27 to 42 for the 32 keys. Ten restarts gave 16 wrong replies.
+
+**Cause.** The node activated cluster version 1 from its stored membership, and so divided the listing. Nodes at version 2 answered the parts.
+
+**Fix.** The answer of a handshake now has the acceptor's cluster version, as the hello has the dialer's. No part has a result before a link is open, since even a local replica needs the other sites.
+So when a listing that was submitted under version 1 has its merged reply, the router knows whether a peer was at version 2. If so, it discards the reply and reads a cut.
+
+Two other designs were rejected. A wait until a peer has confirmed the membership would delay or refuse listings at each restart of a rolling upgrade.
+A test of the node's own version would miss the parts that are answered before the membership arrives.
+
+**Cost.** One byte in the handshake, which release 05be01f4 ignores. A listing is read twice, within its one deadline, if it was submitted before its node knew of version 2 and a link to a node at version 2 is opened before its reply.
+Nothing else changes before the finalization.
+
+**Tests.** `router.TestListingUnderAnOutdatedClusterVersionReadsACut`, with two mutations, and `transport.TestLinkTellsEachEndTheClusterVersionOfTheOther`.

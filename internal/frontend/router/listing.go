@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
@@ -13,7 +14,7 @@ import (
 // exceed its deadline. So it travels undivided to a site that serves the partition that this site lacks, and takes the cut there.
 
 // SubmitListing answers an operation for which ListsAllSlots holds, by Options.ReadListing of this node or another.
-// It needs cluster version 2.
+// The cluster must have been finalized at cluster version 2.
 func (r *Router) SubmitListing(connection *Connection, operation command.Operation, done func(reply []byte)) {
 	c := r.lockCore()
 	interrupted := slices.DeleteFunc(c.listInterruptedPartitions(), func(id placement.PartitionID) bool { return !c.placement.HasPartition(id) })
@@ -21,6 +22,18 @@ func (r *Router) SubmitListing(connection *Connection, operation command.Operati
 		r.SubmitTo(interrupted[0], connection.Session, operation, done)
 	} else {
 		r.readListing(operation, done)
+	}
+}
+
+// newDividedListingCallback returns the callback of a listing of all slots under cluster version 1. That version may come from
+// a disk that was rolled back. No part has a result before a link is open, whose handshake shows that. It then reads a cut instead.
+func (r *Router) newDividedListingCallback(connection *Connection, operation command.Operation, done func(reply []byte)) func(reply []byte) {
+	return func(reply []byte) {
+		if r.transport.GetMaxPeerVersion() >= 2 && resp.Type(reply[0]) != resp.TypeError {
+			r.SubmitListing(connection, operation, done)
+		} else {
+			done(reply)
+		}
 	}
 }
 

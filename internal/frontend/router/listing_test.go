@@ -1,10 +1,16 @@
 package router
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -69,4 +75,38 @@ func TestPartOfAListingIsDividedAgainAfterTheFinalization(t *testing.T) {
 	testutil.SetClusterVersion(t, formats.MaxCluster)
 	s.refuseAsMoved(1)
 	s.expectSent("1:", "0:")
+}
+
+// singleKeyLocal answers each operation as a DBSIZE of one key.
+type singleKeyLocal struct{ echoLocal }
+
+func (*singleKeyLocal) Submit(_ Session, _ command.Operation, done func(Reply)) {
+	done(NewExecutedReply([]byte(":1\r\n")))
+}
+
+func TestListingUnderAnOutdatedClusterVersionReadsACut(t *testing.T) {
+	testutil.SetClusterVersion(t, 1)
+	for peerVersion, expected := range map[formats.Cluster]string{1: ":2\r\n", 2: "+cut\r\n"} {
+		t.Run(fmt.Sprint("peers at version ", peerVersion), func(t *testing.T) {
+			routers := startRouters(t, transporttest.NewNetwork(t, 1, 2, 0), &singleKeyLocal{}, func(options *Options) {
+				options.Transport.SetVersions(transport.Versions{Cluster: transport.ClusterVersions{Active: peerVersion}})
+				options.ReadListing = func(_ command.Operation, done func(reply []byte)) { done([]byte("+cut\r\n")) }
+			})
+			for index, router := range routers { // The first has dialed the link.
+				operation, err := command.Compile(commandtest.SplitArguments("DBSIZE"), command.Options{})
+				testutil.RequireNoError(t, err)
+				testutil.WaitUntil(t, fmt.Sprintf("router %d has a result", index), func() bool {
+					replies := make(chan []byte, 1)
+					operation.Deadline = time.Now().Add(4 * time.Second)
+					router.SubmitFrom(&Connection{Session: 1}, operation, func(reply []byte) { replies <- reply })
+					reply := string(testutil.ReceiveValue(t, replies))
+					isRefused := reply[0] == '-' // A busy host can let the link's lease expire.
+					if !isRefused && reply != expected {
+						t.Errorf("router %d replies %q, expected %q", index, reply, expected)
+					}
+					return !isRefused
+				})
+			}
+		})
+	}
 }

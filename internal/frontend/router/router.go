@@ -28,6 +28,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // Session identifies a client connection in the whole cluster, across restarts too.
@@ -117,6 +118,9 @@ func (r *Router) Submit(session uint64, operation command.Operation, done func(r
 
 // SubmitFrom is Submit for an operation of a client's connection.
 func (r *Router) SubmitFrom(connection *Connection, operation command.Operation, done func(reply []byte)) {
+	if operation.Kind == command.KindPartitionRead && version.GetActive() < 2 && operation.ListsAllSlots() {
+		done = r.newDividedListingCallback(connection, operation, done)
+	}
 	r.lockCore().submitOperation(Session{Origin: r.origin, Number: connection.Session}, operation, requester{done: done, connection: connection})
 	r.unlockCore()
 }

@@ -41,7 +41,7 @@ func (l *echoLocal) Submit(session Session, operation command.Operation, done fu
 }
 
 // startRouters runs a router, a monitor and a transport for each node, until every link is reachable.
-func startRouters(t testing.TB, network *transporttest.Network, local Local) []*Router {
+func startRouters(t testing.TB, network *transporttest.Network, local Local, configure ...func(*Options)) []*Router {
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
@@ -55,10 +55,14 @@ func startRouters(t testing.TB, network *transporttest.Network, local Local) []*
 			Cluster: cluster, Self: self, Peers: peers, Injector: injector, Logger: slog.New(slog.DiscardHandler),
 		})
 		monitor := clock.NewMonitor(peerTransport, cluster, self, peers, injector)
-		router := New(Options{
+		options := Options{
 			Cluster: cluster, Placement: nodeMap, Self: self, Transport: peerTransport, Monitor: monitor,
 			Locals: map[placement.PartitionID]Local{nodeMap.GetPartitions(self)[0]: local},
-		})
+		}
+		for _, change := range configure {
+			change(&options)
+		}
+		router := New(options)
 		router.LearnSlots(slotmap.DivideEvenly(nodeMap.GetPartitionIDs()))
 		routers = append(routers, router)
 		goroutines.Go(func() { _ = peerTransport.Serve(network.Listeners[self]) })

@@ -15,12 +15,13 @@ func TestLinkNeedsCommonClusterVersion(t *testing.T) {
 	describeBinary := func(own, active formats.Cluster) ClusterVersions {
 		return ClusterVersions{version.Range{Min: own - 1, Max: own}, active}
 	}
-	acceptor := newTestNode(transporttest.NewNetwork(t, 2, 1, 0), 1)
+	network := transporttest.NewNetwork(t, 2, 1, 0)
+	dialer, acceptor := newTestNode(network, 0), newTestNode(network, 1)
 	runHandshakeWith := func(dialerVersions, acceptorVersions ClusterVersions, isStream bool) error {
 		dialed, accepted := net.Pipe()
 		acceptor.SetVersions(Versions{Cluster: acceptorVersions})
 		go func() { _, _ = acceptor.answerHandshake(accepted) }() // The dialer gets the error too.
-		return sendHello(dialed, hello{
+		return dialer.sendHello(dialed, hello{
 			clusterName: acceptor.getCluster().Name, fromName: acceptor.getNodeName(0), toName: acceptor.getNodeName(1),
 			isStream: isStream, fromProcess: 1, clusterVersions: dialerVersions,
 		})
@@ -42,6 +43,39 @@ func TestLinkNeedsCommonClusterVersion(t *testing.T) {
 			} else {
 				testutil.RequireError(t, err, "supports cluster versions 1 to 2")
 			}
+		}
+	}
+}
+
+func TestLinkTellsEachEndTheClusterVersionOfTheOther(t *testing.T) {
+	network := transporttest.NewNetwork(t, 2, 1, 0)
+	for _, test := range []struct {
+		activeVersions, expected [2]formats.Cluster // of the dialer and the acceptor
+		isStream                 bool
+	}{
+		{[2]formats.Cluster{1, 2}, [2]formats.Cluster{2, 1}, false},
+		{[2]formats.Cluster{2, 1}, [2]formats.Cluster{1, 2}, false},
+		{[2]formats.Cluster{1, 2}, [2]formats.Cluster{}, true},
+	} {
+		dialer, acceptor := newTestNode(network, 0), newTestNode(network, 1)
+		dialer.SetVersions(Versions{Cluster: ClusterVersions{Active: test.activeVersions[0]}})
+		acceptor.SetVersions(Versions{Cluster: ClusterVersions{Active: test.activeVersions[1]}})
+		dialed, accepted := net.Pipe()
+		go func() { _, _ = acceptor.answerHandshake(accepted) }() // The dialer gets the error too.
+		testutil.RequireNoError(t, dialer.sendHello(dialed, hello{
+			clusterName: acceptor.getCluster().Name, fromName: acceptor.getNodeName(0), toName: acceptor.getNodeName(1),
+			isStream: test.isStream, fromProcess: 1, clusterVersions: dialer.getClusterVersions(),
+		}))
+		if actual := [2]formats.Cluster{dialer.GetMaxPeerVersion(), acceptor.GetMaxPeerVersion()}; actual != test.expected {
+			t.Errorf("GetMaxPeerVersion is %v for %+v", actual, test)
+		}
+	}
+}
+
+func TestAnswerMayLackTheClusterVersionOrHaveAppendedFields(t *testing.T) {
+	for payload, expected := range map[string]handshakeAnswer{"\x00": {}, "\x02no": {refusal: "no"}, "\x00\x02later": {activeVersion: 2}} {
+		if actual, err := decodeKnownFields([]byte(payload), deserializeAnswer); err != nil || actual != expected {
+			t.Errorf("%q decodes to %+v and the error %v, expected %+v", payload, actual, err, expected)
 		}
 	}
 }

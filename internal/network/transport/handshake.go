@@ -11,11 +11,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // In a handshake, which follows that of TLS if TLS is on, each side
 // sends protocolMagic, one byte of protocolVersion, and one frame. The
-// dialer's frame is a hello. The acceptor's has one string, which is empty or its reason to refuse.
+// dialer's frame is a hello. The acceptor's is a handshakeAnswer.
 // A decoder ignores further fields, so a later release can append some, and protocolVersion never changes.
 const (
 	protocolMagic   = "ONETRIP"
@@ -61,9 +62,23 @@ func decodeKnownFields[T any](payload []byte, serializeFields func(*codec.Coder,
 	return decoded, decoder.Finish()
 }
 
-func writeAnswer(connection net.Conn, refusal string) error {
+type handshakeAnswer struct {
+	// refusal is empty if the acceptor accepts the hello.
+	refusal string
+	// activeVersion is the acceptor's ClusterVersions.Active. It is zero in a refusal, and absent up to release 05be01f4.
+	activeVersion formats.Cluster
+}
+
+func deserializeAnswer(c *codec.Coder, answer *handshakeAnswer) {
+	if codec.String(c, &answer.refusal); len(c.GetBytes()) > 0 {
+		codec.Unsigned(c, &answer.activeVersion)
+	}
+}
+
+func writeAnswer(connection net.Conn, answer handshakeAnswer) error {
 	encoder := codec.NewEncoder(nil)
-	codec.String(encoder, &refusal)
+	codec.String(encoder, &answer.refusal)
+	codec.Unsigned(encoder, &answer.activeVersion)
 	return writeHandshake(connection, encoder.GetBytes())
 }
 
@@ -129,7 +144,7 @@ func (t *Transport) dialWithHello(ctx context.Context, to config.NodeID, request
 		if secured, err = t.startTLS(tls.Client, connection); err != nil {
 			return err
 		}
-		return sendHello(secured, request)
+		return t.sendHello(secured, request)
 	})
 	if isCertificateError(err) {
 		err = fmt.Errorf("%w: %w", ErrIncompatible, err)
@@ -142,7 +157,7 @@ func (t *Transport) dialWithHello(ctx context.Context, to config.NodeID, request
 }
 
 // sendHello returns nil if the acceptor is the expected node and accepts request.
-func sendHello(connection net.Conn, request hello) error {
+func (t *Transport) sendHello(connection net.Conn, request hello) error {
 	if err := verifyNodeName(connection, request.toName); err != nil {
 		return err
 	}
@@ -151,13 +166,16 @@ func sendHello(connection net.Conn, request hello) error {
 	if err := writeHandshake(connection, encoder.GetBytes()); err != nil {
 		return err
 	}
-	answer, err := readHandshake(connection)
+	payload, err := readHandshake(connection)
 	if err != nil {
 		return err
 	}
-	refusal, err := decodeKnownFields(answer, codec.String)
-	if refusal != "" {
-		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, refusal)
+	answer, err := decodeKnownFields(payload, deserializeAnswer)
+	if answer.refusal != "" {
+		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, answer.refusal)
+	}
+	if err == nil {
+		t.recordPeerVersion(request, answer.activeVersion)
 	}
 	return err
 }
@@ -170,9 +188,9 @@ func (t *Transport) answerHandshake(connection net.Conn) (accepted caller, err e
 			return err
 		}
 		if accepted, err = t.receiveHello(secured); err != nil {
-			return errors.Join(err, writeAnswer(secured, err.Error()))
+			return errors.Join(err, writeAnswer(secured, handshakeAnswer{refusal: err.Error()}))
 		}
-		return writeAnswer(secured, "")
+		return writeAnswer(secured, handshakeAnswer{activeVersion: t.getClusterVersions().Active})
 	})
 	return accepted, err
 }
@@ -203,6 +221,9 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 	id, err := t.findCaller(request.fromName, request.isStream)
 	if err == nil && !request.isStream && t.membership.Load().peers[id].processes.isRefused(request.fromProcess) {
 		err = errDuplicate
+	}
+	if err == nil {
+		t.recordPeerVersion(request, request.clusterVersions.Active)
 	}
 	return caller{connection: connection, id: id, process: request.fromProcess, isStream: request.isStream}, err
 }

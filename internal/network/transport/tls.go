@@ -20,7 +20,7 @@ func (t *Transport) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, connect
 	err := secured.Handshake()
 	if _, isClearText := errors.AsType[tls.RecordHeaderError](err); isClearText {
 		err = fmt.Errorf("%w: only one of the two nodes has a certificate_directory", ErrIncompatible)
-		return nil, errors.Join(err, writeAnswer(connection, err.Error()))
+		return nil, errors.Join(err, writeAnswer(connection, handshakeAnswer{refusal: err.Error()}))
 	}
 	return secured, err
 }
