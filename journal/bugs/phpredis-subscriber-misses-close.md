@@ -1,26 +1,35 @@
 # A phpredis subscriber misses the close of its connection
 
-**Found** by a model that tested the clients. Fixed for a gap and for a planned stop.
+**Found** by a model that tested the clients. It is open: a fix broke programs that had worked, and was undone.
 
 **Symptom.** Another node of the site crashed, so the subscribers' node closed their connections. 4 of 4 phpredis subscribers got none of 10 later messages, and no error.
 
-**Cause.** Before each read, phpredis 5.3.7 tests for the end of the stream. It then reconnects, and reads on without subscribing. It threw only if it was already blocked in the read, and not in its callback.
+**Cause.** Before each read, phpredis 5.3.7 tests for the end of the stream. It then reconnects, and reads on without subscribing. It throws only if it is already blocked in the read, and not in its callback.
+It does the same after `CLIENT KILL`, as with Redis.
 
-**Fix.** A subscriber without `HELLO`, a library name or `COMMAND` gets `truncatedPush` as its last output: an array of three, whose second element is an array of two that has only an error.
-phpredis takes the nested header for a string, and so reads a complete `pmessage` without a payload. It throws the error, leaves its loop and has no unread input, so the same object can subscribe again.
-For any other parser the stream ends inside a reply, as it can at a crash. ioredis and node-redis without a handshake, and redis-cli, printed the same with and without the fix.
+**First attempt: a truncated push,** in commit 035fb210. A subscriber without `HELLO`, a library name or `COMMAND` got an incomplete array with an error as its last output, at a gap and at a planned stop.
+phpredis threw that error, and the 4 subscribers recovered. A model that tested the commit found two regressions:
 
-**Failed attempts,** against a mock server:
+- An idle subscriber used to throw "read error on connection" and disconnect, so that each later call connected anew. Now it threw without disconnecting.
+  If its node was down at the next `subscribe`, that `Redis` object failed permanently. After a planned restart, 4 of 4 such subscribers got no message.
+- A vanished subscriber never acknowledged the push, so a planned stop took 20.9 s instead of 0.9 s.
+
+**Second attempt: the truncated push only at a gap.** Both scripts then passed, and so did the original one. But the first regression remained if the node stops between a gap and the next `subscribe`.
+With a crash of one node and then a restart of the subscribers' node, idle subscribers that reuse their object got these of 10 later messages:
+
+| Delay before the next `subscribe` | Without the push | With the push at a gap |
+| --- | --- | --- |
+| 0.1 s | 0 in one run, 10 in another | 0 |
+| 1 s or 3 s | 10 | 0 |
+
+An idle subscriber needs the stream to end between two pushes, and a busy one inside a push. The node cannot tell the two apart.
+
+**Other attempts,** against a mock server:
 
 | Last output | Result |
 | --- | --- |
 | An error line | `subscribe` returns without an exception, also where it threw before. Other clients would get a reply without a command |
 | A truncated bulk string | `Redis` throws. `RedisCluster` reconnects, and blocks |
 
-**Cost.** Such a client reads 93 more bytes at the close. If it has vanished without closing, its node's planned stop waits up to 20 s for their delivery, as for an unsent message.
-
-**What remains.** The node sends nothing if it aborts the connection: for `CLIENT KILL`, a removed user, an idle connection at the limit, or 32 MiB of unread messages. Nor does a node that crashes.
-phpredis misses those if its callback is running and its reconnect succeeds, as with Redis.
-
-**Tests.** `clients.TestPhpredisSubscriberThrowsIfItIsClosedDuringItsCallback` and `server.TestOnlyUnidentifiedSubscriberIsClosedInsideAPush`.
-`clients.TestPhpredisSubscriberThrowsAfterClientKill` is an expected failure.
+**Tests.** `clients.TestPhpredisSubscriberThrowsIfItIsClosedDuringItsCallback` and `clients.TestPhpredisSubscriberThrowsAfterClientKill` are expected failures.
+`server.TestSubscriberIsClosedBetweenTwoPushes` fails with either truncated push.

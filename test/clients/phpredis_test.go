@@ -100,13 +100,15 @@ func startPublishing(t *testing.T, address, channel string) {
 	})
 }
 
+// The bug shows only if the close arrives before the callback returns.
 func TestPhpredisSubscriberThrowsIfItIsClosedDuringItsCallback(t *testing.T) {
 	t.Parallel()
 	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
 	for _, class := range []string{"Redis", "RedisCluster"} {
 		t.Run(class, func(t *testing.T) {
 			startPublishing(t, address, class+":changes")
-			requireNoOutput(t, runPHPScript(t, "subscriber.php", class, address))
+			output := runPHPScript(t, "subscriber.php", class, address)
+			knownissue.ExpectIntermittentFailure(t, func() error { return parsePrintedError(output) })
 		})
 	}
 }

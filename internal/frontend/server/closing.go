@@ -26,9 +26,6 @@ func (c *connection) closeAfterReplies() {
 	c.writes.socket.Store(nil)
 	c.flushDeferredReplies()
 	c.requests, c.readAhead, c.transaction = nil, readAheadBuffer{}, transaction{}
-	if c.inputState.Load() == inputStopped || c.server.isDraining.Load() {
-		c.pipeline.closeInput() // The node ends the connection, so this precedes the reset of needsTruncatedPush by closeSubscriber.
-	}
 	c.closeSubscriber()
 	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()

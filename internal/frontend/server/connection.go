@@ -306,9 +306,6 @@ func (c *connection) writeBatch(batch *request) error {
 		if current.stepwiseExec != nil && len(reply) > 0 && resp.Type(reply[0]) == resp.TypeError {
 			c.recordExecError(current.stepwiseExec, reply)
 		}
-		if current.isTruncatedPush {
-			fiber.CorkOutput(c.socket) // phpredis reconnects only if the FIN precedes its next command.
-		}
 		buffer = current.deferred.appendReplies(buffer)
 		if current.needsArrayHeader && resp.Type(reply[0]) != resp.TypeError {
 			buffer = resp.AppendArrayHeader(buffer, 1)

@@ -2,12 +2,10 @@ package server
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
@@ -21,8 +19,6 @@ type pipeline struct {
 	reader, writer *fiber.Fiber
 	pacer          writePacer
 	credits        router.Credits
-	// needsTruncatedPush makes closeInput append truncatedPush.
-	needsTruncatedPush atomic.Bool
 
 	mutex               sync.Mutex
 	readerWake          fiber.Cond
@@ -297,12 +293,6 @@ func (p *pipeline) hasUnsentReplies() bool {
 func (p *pipeline) closeInput() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.needsTruncatedPush.Load() && !p.isInputClosed && !p.isAborted {
-		r := newRequest(p, resp.RESP2)
-		r.reply, r.isComplete, r.isTruncatedPush = []byte(truncatedPush), true, true
-		p.linkLocked(r)
-		p.bufferReplyLocked(r, len(r.reply))
-	}
 	p.isInputClosed = true
 	p.writer.Resume()
 }

@@ -38,7 +38,6 @@ type request struct {
 	hasCredit        bool          // of pipeline.credits
 	needsArrayHeader bool          // see command.Call
 	isPush           bool          // reply has the pushes of a subscriber
-	isTruncatedPush  bool          // reply is truncatedPush
 	receiverCounts   receiverCounts
 	write            trackedWrite
 	mayBeResent      bool // see mayResendWrite

@@ -20,10 +20,6 @@ const (
 	maxSubscriberBacklogBytes = 32 << 20
 	// pushPrefix replaces the type of an array in RESP3.
 	pushPrefix = '>'
-	// truncatedPush is the last output of a subscriber that may be phpredis, which reconnects without subscribing if the stream ends
-	// between two pushes. It ignores the nesting, so it throws the error and leaves its loop. For any other parser, the stream ends
-	// inside an array. See journal/bugs/phpredis-subscriber-misses-close.md.
-	truncatedPush = "*3\r\n$8\r\npmessage\r\n*2\r\n-CLOSED the node closed this subscriber's connection; subscribe again\r\n"
 )
 
 // subscriber implements pubsub.Client.
@@ -60,7 +56,6 @@ func (s *subscriber) finishChange() {
 	c := s.connection
 	s.memory.setHeldBytes(s.GetHeldBytes())
 	c.isSubscribed.Store(s.HasSubscriptions())
-	c.pipeline.needsTruncatedPush.Store(s.HasSubscriptions() && c.identity.libraryName == "" && !c.identity.hasSentHello && !c.hasQueriedCommands)
 	c.isQuitting = c.isQuitting || c.inputState.Load() == inputStopped
 }
 

@@ -1,6 +1,6 @@
 <?php
 // Usage: php subscriber.php Redis|RedisCluster HOST PORT
-// Makes the node close a subscriber's connection while its callback runs, twice. Prints a message unless the library throws each time.
+// Makes the node close a subscriber's connection while its callback runs. Prints a message unless the library throws before its read timeout.
 // The caller publishes on the channel "$class:changes" meanwhile.
 declare(strict_types=1);
 
@@ -18,7 +18,8 @@ if ($class === 'Redis') {
 
 // A node disconnects the subscribers of a pattern that takes too long to match a channel.
 $patterns = ["$class:changes", '*' . str_repeat('?', 2000) . '[x]'];
-$waitUntilDisconnected = function () use ($control): void {
+$closeTime = INF;
+$waitUntilDisconnected = function () use ($control, &$closeTime): void {
     while ($control->rawCommand('PUBSUB', 'NUMPAT') > 0) {
         try {
             $control->publish(str_repeat('c', 4000), 'costly');
@@ -26,14 +27,13 @@ $waitUntilDisconnected = function () use ($control): void {
             // The loop repeats a refused message.
         }
     }
+    $closeTime = microtime(true);
 };
-foreach ([1, 2] as $attempt) {
-    try {
-        $client->psubscribe($patterns, $waitUntilDisconnected);
-        echo "subscription $attempt returned without an exception\n";
-    } catch (RedisException $error) {
-        if (!str_starts_with($error->getMessage(), 'CLOSED')) {
-            echo "subscription $attempt threw '{$error->getMessage()}', expected CLOSED\n";
-        }
+try {
+    $client->psubscribe($patterns, $waitUntilDisconnected);
+    echo "the subscription returned without an exception\n";
+} catch (RedisException | RedisClusterException $error) {
+    if (microtime(true) - $closeTime >= TIMEOUT_SECONDS) {
+        echo "the subscriber threw '{$error->getMessage()}' only at its read timeout\n";
     }
 }
