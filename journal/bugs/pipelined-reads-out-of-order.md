@@ -22,3 +22,20 @@ a partition assumes a script's cost for the class of such an operation, and clas
 ## Tests
 
 `router.TestReadBeforeALostPieceIsNotSentAgain`, `server.TestListingsAndWritesOfAPipelineAreNeverInFlightTogether` and `command.TestCommandThatMayRefundAtOnceIsOrderedInItsSlot`.
+
+## The second hop of a fallback route
+
+**Found** by a model that tested the router's fixes.
+
+**Symptom.** A node was down, so its site reached that partition through another site, whose node passed the requests on. After a pause or crash of the last node, a pipeline read `GET 182, MGET 189, GET 285, MGET 190`.
+Five pauses gave 10 such reads on four connections.
+
+**Cause.** The router recognized a piece by its transaction, which only the first node has. The node in the middle took the lost piece for a plain read, and returned it with the `GET` before it.
+The first node sent the `GET` to a third site, while the other piece answered the `MGET` at its first position.
+
+**Fix.** A piece is recognized by its `Participation`, which every hop has. The node in the middle refuses the reads before a lost or refused piece.
+It also refuses a lost piece that was pipelined, instead of returning it, so that the first node repeats no earlier read that it has already got back. No message changes.
+
+**Cost.** When a second hop fails, the pipelined read-only transactions that are in flight on it, and the reads of their keys before them, can get `-NOQUORUM` instead of being repeated.
+
+**Tests.** `router.TestForwardedReadBeforeALostPieceIsNotSentAgain` and `TestForwardedReadBeforeARefusedPieceIsNotSentAgain`, each with a mutation.

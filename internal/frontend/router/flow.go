@@ -214,7 +214,7 @@ func (c *core) answerRequest(r *request, reply Reply) {
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown && !r.transaction.hasOutcome() {
 		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
-	r.isRefusedRead = reply.Outcome != replica.OutcomeExecuted && !r.isWrite() && r.transaction == nil
+	r.isRefusedRead = reply.Outcome != replica.OutcomeExecuted && !r.isWrite() && r.operation.Participation == nil
 	if c.finishRequest(r); !r.isMoved {
 		c.sendReply(r.requester, reply)
 	}
@@ -352,14 +352,15 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 		conflictingKeys := listConflictingKeys(&r.operation)
 		isOvertaken := slices.ContainsFunc(conflictingKeys, laterKeys.containsKey)
 		// The other pieces of a read-only transaction may answer it, with this one's keys at its first position.
-		isLostPiece := r.transaction != nil && r.state == stateOutstanding && r.number < firstUnsentNumber
+		isLostPiece := r.operation.Participation != nil && r.state == stateOutstanding && r.number < firstUnsentNumber
 		switch {
 		case r.state == stateReturned && isOvertaken:
 			c.answerRequest(r, r.getReturnRefusal())
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && r.isWrite():
 			r.transaction.recordSuccessors(conflictingKeys, laterKeys)
 			c.deferUnknownReply(r)
-		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken:
+		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken,
+			isLostPiece && f.isForwarded && r.operation.IsPipelined: // If it were returned, its sender would repeat the earlier returned reads.
 			c.answerRequest(r, r.getRouteRefusal())
 		case r.state != stateAnswered:
 			f.removeFromRoute(r)

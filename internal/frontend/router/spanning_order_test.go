@@ -1,7 +1,10 @@
 package router
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 func TestDependentReadThatAMoveDividesRunsAsATransaction(t *testing.T) {
@@ -85,4 +88,39 @@ func TestReadBeforeALostPieceIsNotSentAgain(t *testing.T) {
 	s.answerSent(4, "*2\r\n+a\r\n+b\r\n")
 	s.expectReply("MGET a b", "*2")
 	s.expectReply("GET a", "-NOQUORUM")
+}
+
+// forwardLines submits the operations of partition 1 that another node sends for lines, and records the replies under their indexes.
+func (s *slotScript) forwardLines(lines ...string) *flow {
+	sender := newSlotScript(s.t)
+	sender.submitLines(lines...)
+	sender.runDeferredSteps()
+	index := 0
+	for _, sent := range sender.submissions {
+		if name := fmt.Sprint(index); sent.operation.Partition == 1 && sent.operation.Kind != command.KindStaleRead {
+			s.submitOperation(Session{Number: 1}, sent.operation, requester{link: s.getLink(1), receiveReply: func(reply Reply) { s.replies[name] = string(reply.Data) }})
+			index++
+		}
+	}
+	return s.flows[flowKey{Session{Number: 1}, 1}]
+}
+
+func TestForwardedReadBeforeALostPieceIsNotSentAgain(t *testing.T) {
+	s := newSlotScript(t)
+	f := s.forwardLines("GET a", "GET d", "MGET a b", "SET b 1")
+	s.expectSent("1:a", "1:d", "[1:a]")
+	s.recoverFlow(f, 1)
+	s.expectSent("1:d")
+	s.expectReply("0", "-NOQUORUM")
+	s.expectReply("2", "-NOQUORUM") // The sender may hold an earlier read that was returned.
+}
+
+func TestForwardedReadBeforeARefusedPieceIsNotSentAgain(t *testing.T) {
+	s := newSlotScript(t)
+	f := s.forwardLines("GET a", "MGET a b", "SET b 1")
+	s.expectSent("1:a", "[1:a]")
+	s.sent[1].done(ReplyNoQuorum)
+	s.recoverFlow(f, 1)
+	s.expectSent()
+	s.expectReply("0", "-NOQUORUM")
 }
