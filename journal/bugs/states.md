@@ -195,7 +195,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A starting node listed half of a transaction | Fixed † | [starting-node-divides-listing](starting-node-divides-listing.md) |
 | phpredis's cluster client runs part of a `MULTI` | Open; a fix hid the slots' owners from every program | [phpredis-cluster-splits-multi](phpredis-cluster-splits-multi.md) |
 | phpredis hides a failed `EXEC` in a pipeline | Open; each reply that it notices breaks other clients | [phpredis-pipeline-hides-exec-error](phpredis-pipeline-hides-exec-error.md) |
-| A phpredis subscriber misses its close | Partly: not an aborted connection | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
+| A phpredis subscriber misses its close | Open; a fix was undone | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
 | A key prefix skipped `XBACKLOG` and `DELIFEQ` | Fixed by a refusal | [key-prefix-skips-xbacklog-and-delifeq](key-prefix-skips-xbacklog-and-delifeq.md) |
 | An import test failed when Redis restarted slowly | Fixed | [redis-restart-outlasts-retries-in-test](redis-restart-outlasts-retries-in-test.md) |
 | The test of a CPU resize missed a thread | Fixed | [resize-test-misses-a-thread](resize-test-misses-a-thread.md) |
@@ -205,3 +205,6 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A follower needed a majority of the nodes | Fixed | [follower-needs-majority-of-nodes](follower-needs-majority-of-nodes.md) |
 | The maximum deadline is lowered | Partly: not in a running cluster after a step back | [maximum-deadline-is-lowered](maximum-deadline-is-lowered.md) |
 | A long pipeline on common keys of several partitions is refused | Open; a fix slowed other pipelines about 18 times | [pipeline-on-hot-keys-is-refused](pipeline-on-hot-keys-is-refused.md) |
+| Regressions of that fix: subscribers of phpredis and node-redis 4 did not recover, and a stop took 20 s | Fixed by undoing it | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
+| A node with a disk from before the finalization listed half of a transaction | Fixed | [starting-node-divides-listing](starting-node-divides-listing.md) |
+| Reads went backwards when the second hop of a fallback route failed | Fixed; another fix had made it more frequent | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) |
