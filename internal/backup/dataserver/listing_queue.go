@@ -1,6 +1,7 @@
 package dataserver
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -19,6 +20,9 @@ const maxListingCutCount = 2
 // All cuts together then take at most half of the 512 streams of a node with 8,192 descriptors.
 const maxListingCallCount = 128
 
+// listingRetryInterval is the time between a cut that failed for lack of a replica and the next one.
+const listingRetryInterval = 100 * time.Millisecond
+
 type queuedListing struct {
 	operation command.Operation
 	// sendReply ignores all calls but the first, which is at the operation's deadline or earlier.
@@ -36,13 +40,17 @@ func (s *Server) SubmitListing(operation command.Operation, done func(reply []by
 	var once sync.Once
 	sendReply := func(reply []byte) { once.Do(func() { done(reply) }) }
 	timeout := time.AfterFunc(time.Until(operation.Deadline), func() { sendReply(router.ReplyNoQuorum.Data) })
-	q := &s.listings
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.waiting = append(q.waiting, queuedListing{operation, func(reply []byte) {
+	s.enqueueListing(queuedListing{operation, func(reply []byte) {
 		timeout.Stop()
 		sendReply(reply)
 	}})
+}
+
+func (s *Server) enqueueListing(listing queuedListing) {
+	q := &s.listings
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiting = append(q.waiting, listing)
 	if q.workerCount < maxListingCutCount {
 		q.workerCount++
 		go func() {
@@ -50,6 +58,16 @@ func (s *Server) SubmitListing(operation command.Operation, done func(reply []by
 				s.answerListings(batch)
 			}
 		}()
+	}
+}
+
+// finishListingAttempt sends reply, unless it is router.ReplyNoQuorum and there is time for another cut. No replica
+// serves during some changes of the live sites, and the router also waits for one until MinExecutionTime before the deadline.
+func (s *Server) finishListingAttempt(listing queuedListing, reply []byte) {
+	if bytes.Equal(reply, router.ReplyNoQuorum.Data) && time.Until(listing.operation.Deadline) > router.MinExecutionTime+listingRetryInterval {
+		time.AfterFunc(listingRetryInterval, func() { s.enqueueListing(listing) })
+	} else {
+		listing.sendReply(reply)
 	}
 }
 
@@ -71,7 +89,7 @@ func (s *Server) answerListings(batch []queuedListing) {
 	pinned, err := s.pinListingCut(ctx)
 	if err != nil {
 		for _, listing := range batch {
-			listing.sendReply(router.ReplyNoQuorum.Data)
+			s.finishListingAttempt(listing, router.ReplyNoQuorum.Data)
 		}
 		return
 	}
@@ -90,7 +108,7 @@ func (s *Server) answerListings(batch []queuedListing) {
 		readers.Go(func() error {
 			reply := s.readListing(ctx, pinned, listing.operation)
 			for _, identical := range listings {
-				identical.sendReply(reply)
+				s.finishListingAttempt(identical, reply)
 			}
 			return nil
 		})

@@ -1,0 +1,57 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"sync"
+	"testing"
+	"time"
+)
+
+// startReads starts a DBSIZE and a GET of partition 1 at m. The GET shows that the partition answers within the deadline.
+func (p procedure) startReads(running *sync.WaitGroup, m *Machine) {
+	running.Go(func() {
+		if reply := p.runCommand(m, "GET", "{a}"); reply != "cart" {
+			p.t.Errorf("GET replies %q, expected cart", reply)
+		}
+	})
+	running.Go(func() {
+		if reply := p.runCommand(m, "DBSIZE"); reply != "2" {
+			p.t.Errorf("DBSIZE replies %q, expected 2", reply)
+		}
+	})
+}
+
+// While two replicas of partition 1 restart, none serves.
+func TestListingWaitsUntilAReplicaServes(t *testing.T) {
+	runOnEquidistantSites(t, 40*time.Millisecond, func(_ *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		time.Sleep(settlingDuration)
+		p.Sites[1][1].Kill()
+		p.Sites[2][1].Kill()
+		time.Sleep(500 * time.Millisecond)
+		var running sync.WaitGroup
+		p.startReads(&running, p.Sites[0][0])
+		time.Sleep(100 * time.Millisecond)
+		p.Sites[1][1].Start()
+		p.Sites[2][1].Start()
+		running.Wait()
+	})
+}
+
+// One of the kills falls between the call that pins a snapshot of partition 1 and the call that reads it.
+func TestListingTakesAnotherCutAfterTheLossOfASnapshot(t *testing.T) {
+	runOnEquidistantSites(t, 40*time.Millisecond, func(_ *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		p.setDelayInsideSites(10 * time.Millisecond)
+		for delay := 230 * time.Millisecond; delay < 340*time.Millisecond; delay += 30 * time.Millisecond {
+			time.Sleep(2 * settlingDuration)
+			var running sync.WaitGroup
+			p.startReads(&running, p.Sites[0][0])
+			time.Sleep(delay)
+			p.Sites[0][1].Kill()
+			running.Wait()
+			p.Sites[0][1].Start()
+		}
+	})
+}
