@@ -208,3 +208,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regressions of that fix: subscribers of phpredis and node-redis 4 did not recover, and a stop took 20 s | Fixed by undoing it | [phpredis-subscriber-misses-close](phpredis-subscriber-misses-close.md) |
 | A node with a disk from before the finalization listed half of a transaction | Fixed | [starting-node-divides-listing](starting-node-divides-listing.md) |
 | Reads went backwards when the second hop of a fallback route failed | Fixed; another fix had made it more frequent | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) |
+| A listing was refused during a short failover | Fixed † | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
