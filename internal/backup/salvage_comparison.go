@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 )
 
 // printComparison orders each survivor and the backup in EarlierDirectory by their positions. Their times do not
@@ -20,7 +21,10 @@ func (s *salvage) printComparison(ctx context.Context, output io.Writer) error {
 	}
 	positions := earlier.Cut.Positions
 	if earlier.recovery != nil {
-		positions = earlier.recovery.positions
+		positions = maps.Clone(earlier.recovery.positions)
+		for id, proposals := range earlier.recovery.independent {
+			positions[id] = proposals[len(proposals)-1].Position
+		}
 	}
 	for _, survivor := range s.Survivors {
 		position, isInBackup := positions[survivor.Partition]

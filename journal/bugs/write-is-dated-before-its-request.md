@@ -27,16 +27,45 @@ It dates a write no earlier than its origin's wall clock read when it issued tha
 
 **Cost.** One median for each checkpoint while a backup follows. No format changes.
 
+## An earlier write at a higher position
+
+**Symptom.** Under a scheme with early votes, a site whose protocol clock is behind by more than another site's write takes can give a later write B a lower position than an answered write A. The two share no key.
+A restore was a prefix of the positions, so for a time between them it had neither.
+
+No restore from the rows, positions and times alone can be right. In one run A is a `SET` that was answered before `--until`, so the restore must have only A.
+In another, A is a script that is answered later, and copies the value that B wrote. Both runs give the same changes. There a restore with only A has a value that no write of it produced.
+
+**Fix.** While a backup follows a partition with early votes, each replica records every proposal's *access set*: its declared keys and its slots. Batches of version 3 have them.
+The restore takes the same prefix as before, and then adds the proposals of rule X22 that conflict with no omitted write.
+
+| Property | Reason |
+| --- | --- |
+| No write from after the time | An added proposal's own time is not after `--until`, and the dating is unchanged |
+| Each key has a prefix of its writes, and no value derives from an omitted write | Every row has a declared key or slot, and an omitted proposal's access set omits each later one that conflicts with it. One without an access set omits all later ones |
+| No split transaction | No piece is added. A piece waits for the frontier, so it is never answered before a lower position is issued |
+| Every A is added | Its early votes have excluded each lower conflicting proposal that was not issued yet, and they clear it only within 1 s of the frontier (rule 17) |
+| Earlier logs restore as before | They have no access set, so nothing is added and their coverage is unchanged |
+
+B's time no longer extends the coverage of such a log, since A can be in the next batch.
+
+| Option | Why not |
+| --- | --- |
+| Compare the written rows | That misses what a proposal has read |
+| Use the followed replica's order of execution | It can learn of both at once, and then executes them by position |
+| Record access sets under every scheme | Without early votes the positions follow real time on all keys, whatever the clocks read. A prefix keeps that |
+
+**Cost.** A new version of the batches, from cluster version 2 on. While a backup follows under early votes, each execution decodes its payload once more and allocates its access set.
+That takes about 8 bytes a key and 2 a slot, in the history and in `changes.log`. The history has one more byte for each change under every scheme. The processor time was not measured.
+Under early votes, two writes that share no key are now ordered by their times within a partition, as they already were across partitions. If a wrong wall clock dates the first after its reply, a restore can have only the second, where it had neither.
+
+**Check.** Two seeds of the mixed load ran under `leaderless`, with 400 ms more on the links to one site. Each of 12 restores added 2 to 24 proposals, and passed the check of backups.
+They also passed without the additions, so that run shows only that those do no harm. It is not among the tests.
+
 ## What remains
 
-Under a scheme with early votes, a site whose protocol clock is behind by more than another site's write takes can give a later write a lower position. The two share no key.
-A restore is a prefix of the positions, so it has both or neither. For a time between them it now has neither, and so still omits the mistake.
-A restore that is no prefix would need the keys that each proposal has read, which the changes lack.
+Under cluster version 1 the restore still lacks A, since a follower of that release cannot read access sets. `TestRestoreToATimeHasEarlierWriteAtHigherPositionUnderClusterVersion1` is an expected failure.
+A replica records them from its first checkpoint after the lease, the finalization or the scheme's epoch is in its status. The proposals that it executed before are restored as a prefix.
 
-No restore from those changes can be right. Let B have the lower position and the later time, and let A write another key. In one run A is a `SET` that was answered before `--until`, and B was sent after that time, so the restore must have only A.
-In another, A is a script that is answered later, and copies the value that B wrote. Both runs give the same rows, positions and times. There a restore with only A has a value that no write of it produced.
-A fix needs each proposal's declared keys in the history of every replica and in `changes.log`, and a replay of a subset. The rows that proposals share without a key, such as the bound of the tokens, would have to be ordered too. That was not built.
-
-**Tests.** Those of `nodesim/restore_time_test.go`. `TestRestoreToATimeHasEarlierWriteAtHigherPosition` is an expected failure.
+**Tests.** Those of `nodesim/restore_time_test.go` and `changelog/independent_test.go`, and `TestHistoryHasOneAccessSetForEachProposalUnderEarlyVotes`.
 
 53266ed3 made `TestBackupsUnderMixedLoadKeepTheirPromises` accept an error of up to a second as a known issue, in every seed. That would have hidden new errors, and is undone.
