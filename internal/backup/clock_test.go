@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -54,14 +55,14 @@ func (c *testCluster) expectOpenInterval(nodeIndex int) {
 }
 
 // expectRemainingTime checks that key expires within maxRemaining, and not more than ten minutes before that.
-// It runs setCommands after each failed read. Under an open interval only the process that set a relative deadline
-// reports it (rule T14), and a node forwards its clients' writes to another site while its replica does not serve.
+// It runs setCommands after each refusal by rule T14. Under an open interval only the process that set a relative deadline
+// reports it, and a node forwards its clients' writes to another site while its replica does not serve.
 func (c *testCluster) expectRemainingTime(key string, maxRemaining time.Duration, setCommands ...[]any) {
 	c.t.Helper()
 	client := c.connectClient()
 	var remaining time.Duration
 	waitUntil(c.t, func() (err error) {
-		if remaining, err = client.PTTL(c.t.Context(), key).Result(); err != nil {
+		if remaining, err = client.PTTL(c.t.Context(), key).Result(); err != nil && strings.Contains(err.Error(), "agreed on the time of this deadline") {
 			c.runCommands(setCommands...)
 		}
 		return err

@@ -89,13 +89,18 @@ func (c *testCluster) runCommands(commands ...[]any) {
 	}
 }
 
-// readReply repeats a read until it gets no error, since a node whose process is delayed can refuse any attempt.
+// readReply repeats a read while it is refused, since a node whose process is delayed can refuse any attempt.
+// Any other error fails the test.
 func readReply(t *testing.T, client *redis.Client, arguments ...any) (reply *redis.Cmd) {
 	t.Helper()
 	waitUntil(t, func() error {
 		reply = client.Do(t.Context(), arguments...)
-		return reply.Err()
+		if err := reply.Err(); redis.HasErrorPrefix(err, "NOQUORUM") || redis.HasErrorPrefix(err, "OVERLOADED") {
+			return err
+		}
+		return nil
 	})
+	testutil.RequireNoError(t, reply.Err())
 	return reply
 }
 

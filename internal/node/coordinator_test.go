@@ -20,7 +20,6 @@ import (
 	"github.com/vurelia/onetrip/internal/network/accesscontrol"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -40,10 +39,16 @@ func (d resignationDetector) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
+// observedNode is a node, and the site that a resignationDetector of its cluster has stored.
+type observedNode struct {
+	*node
+	resignedSite *atomic.Pointer[knowledge.Site]
+}
+
 // startNodes runs and bootstraps three sites with two partitions, and returns the second site's node.
 // faultyHandler serves faultyMethod at every node until the watchdog of jobName has made a site resign, and another
 // coordinates partition 0. So a change of the coordinator after a stall of the test's process does not end the fault.
-func startNodes(t *testing.T, jobName string, faultyMethod rpc.Method, faultyHandler rpc.Handler) *node {
+func startNodes(t *testing.T, jobName string, faultyMethod rpc.Method, faultyHandler rpc.Handler) observedNode {
 	network := transporttest.NewNetwork(t, 3, 1, 2*time.Millisecond)
 	cluster := network.Cluster
 	cluster.Scheme, cluster.PartitionCount, cluster.CacheBytes, cluster.StaleReadLimit = "advance-close", 2, 8<<20, time.Second
@@ -79,20 +84,32 @@ func startNodes(t *testing.T, jobName string, faultyMethod rpc.Method, faultyHan
 			}
 		})
 	}
-	waitUntil(t, "the cluster is founded", func() bool {
+	observed := observedNode{nodes[1], &resignedSite}
+	observed.waitUntil(t, "the cluster is founded", func() bool {
 		err := nodes[0].Initialize(t.Context())
 		return err == nil || errors.Is(err, admin.ErrInitialized)
 	})
-	return nodes[1]
+	return observed
 }
 
-// waitUntil is testutil.WaitUntil with a timeout above those of the watchdogs, which each change of the coordinator restarts.
-func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
+// waitUntil is testutil.WaitUntil with a timeout of a minute, which is above those of the watchdogs. A change of the
+// coordinator restarts the watchdogs, so the timeout is 2 minutes after any change but the one that follows the resignation.
+func (n observedNode) waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	if timer.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) { return isSatisfied(), nil }) != nil {
-		t.Fatalf("timeout waiting until %s", description)
+	startTime, timeout := time.Now(), time.Minute
+	var coordinator knowledge.Site
+	for changeCount := 0; !isSatisfied(); time.Sleep(100 * time.Millisecond) {
+		if local := n.views.GetPartitions()[0]; local != nil {
+			if latest := local.GetStatus().Configuration; latest != nil && latest.Coordinator != coordinator {
+				coordinator = latest.Coordinator
+				if changeCount++; changeCount > 1 || n.resignedSite.Load() == nil {
+					timeout = 2 * time.Minute
+				}
+			}
+		}
+		if time.Since(startTime) > timeout {
+			t.Fatalf("timeout after %v waiting until %s", timeout, description)
+		}
 	}
 }
 
@@ -107,13 +124,13 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 			return nil
 		})
 		var departingCount int
-		waitUntil(t, "slots are departing", func() bool {
+		n.waitUntil(t, "slots are departing", func() bool {
 			_, _ = n.rebalancer.AdvanceRebalancing(t.Context(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
 			owners, _ := n.slotOwners.GetSlotOwners(t.Context())
 			departingCount = owners.CountDepartingSlots()
 			return departingCount > 0
 		})
-		waitUntil(t, "a batch is handed over", func() bool {
+		n.waitUntil(t, "a batch is handed over", func() bool {
 			owners, err := n.slotOwners.GetSlotOwners(t.Context())
 			return err == nil && owners.CountDepartingSlots() < departingCount
 		})
@@ -121,6 +138,6 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	t.Run("failing comparison", func(t *testing.T) {
 		t.Parallel()
 		n := startNodes(t, "comparison", "compute-digest", func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
-		waitUntil(t, "partition 0 is compared", func() bool { return !n.comparator.GetComparisonStatus(0).LastComparisonTime.IsZero() })
+		n.waitUntil(t, "partition 0 is compared", func() bool { return !n.comparator.GetComparisonStatus(0).LastComparisonTime.IsZero() })
 	})
 }

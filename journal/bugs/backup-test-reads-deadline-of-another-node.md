@@ -12,7 +12,7 @@ In that run the first epoch after the reboot lacked site4, which therefore forwa
 
 ## Fix
 
-The test repeats the `SET` after a failed `PTTL`. It still requires a reply from site4, within the same bounds.
+The test repeats the `SET` after that refusal. It still requires a reply from site4, within the same bounds.
 
 ## Test
 

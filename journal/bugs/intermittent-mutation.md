@@ -36,4 +36,4 @@ A model that read the mutations' tests found the third case's cause in four more
 | --- | --- |
 | "a blocked planner is not detected" | `partition.TestOnlyBlockedPlannerRequestsResignation`, in simulated time. The other test still runs |
 | "a coordinator with an open interval keeps its role" | `partition.TestSweeperRequestsResignationOnlyIfAPeerHasAgreedTime`, likewise |
-| "a blocked slot migration is not detected", "a failing comparison is not detected" | The fault of `node.TestJobFinishesAtNextCoordinator` lasts until that job's watchdog has resigned. Any other change of the coordinator restarts the watchdog, so the test waits 2 minutes instead of 1 |
+| "a blocked slot migration is not detected", "a failing comparison is not detected" | The fault of `node.TestJobFinishesAtNextCoordinator` lasts until that job's watchdog has resigned. Any other change of the coordinator restarts the watchdog, so the test then waits 2 minutes instead of 1 |

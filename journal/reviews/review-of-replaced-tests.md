@@ -419,3 +419,29 @@ A model that wrote neither commit found no loosened test.
 | `nodesim.TestSalvageReadsIntactStoreWithDamagedLog` | Stricter. The expected failure became an ordinary test with the same damage, and repeats the salvage after a restart |
 
 The five new or changed tests gave their expected result in 20 runs on three cores, which other clusters loaded for part of that time. The review confirmed [one new bug](../bugs/salvage-without-slot-zero.md).
+
+## Intermittent tests and repointed mutations (34051f2b to b7527e58)
+
+A model that did not write them found three changes looser than necessary, and one call that had lost its test. It corrected all four.
+Each of the eleven changed or repointed mutations that it ran is caught.
+
+| Change | Verdict |
+| --- | --- |
+| 34051f2b, `make test-all`, and a62aee73, the builds of the upgrade tests | As strict. The same tests run with the same limits and loads, with less competition for the processors |
+| adecc8ba, "an export judges a counter by its stored deadline" | Weaker. The new mutation breaks `RebaseDeadlines`, but its test passes if the export no longer calls that. `dataserver.TestExportOmitsRefundOfCounterThatAnAcceptedStepHasEnded` now fails then |
+| adecc8ba and 8ff99cab, the malformed store | Stricter. The same mutation meets a new assertion, which a delay cannot fail. A delay of over 2 s could let the mutant pass that assertion |
+| 24ad5322, `expectRemainingTime` | The earlier test was wrong by rule T14. The new one repeated the `SET` after any error, and now does so only after that rule's refusal |
+| 4518cd97, `TestProcessorCountFollowsResize` | As strict. The set-up missed a thread. The expected count and the 10 s are the same |
+| bfcfbcee, the mutations of the planner and the sweeper | Stricter. The same mutations meet deterministic tests with a control case each, and the earlier tests still run |
+| bfcfbcee, `TestJobFinishesAtNextCoordinator` | Its fault is stricter, but every timeout had doubled. Each is a minute again, unless an additional change of the coordinator restarts the watchdog |
+| 49b03650, two tests of stale reads | As strict. The product promises the order, and no number of steps. The steps are bounded by the queue's length |
+| da48a5ec, the proxy before Redis | As strict. The connection still breaks, and the expected error is the same |
+| 95eb8bda, `readReply` | Weaker. It repeated a read after any error, also `-ERR` or a closed connection. It now repeats only after `-NOQUORUM` and `-OVERLOADED`, and the first value counts as before. The two idempotent batches are as strict |
+| f8b7797d, `TestRepliesOfPartsAreMerged` | As strict. Only cluster version 1 divides a `DBSIZE`, and new tests require the cut in version 2 |
+| f8b7797d, "KEYS and DBSIZE read no cut" | The router now enforces that rule, and has mutations for it. The earlier mutation is renamed for what it still breaks, and its former test still runs |
+| 7348b838, f2e8fce1 and cbf889af, the tests of token horizons | Stricter. Two expected failures became ordinary tests that require the first reply. The other edits follow a changed type and row version |
+| f2e8fce1, "the start time dates the tokens" | The same mutation, now caught by the unit test of the function that it changes. Its former test still runs |
+| 035fb210 and b70ecc04 | No earlier test is looser. The test and mutations of the truncated push went with its code, and its bug has expected failures |
+| 1ab9d46e, 6dba7ee1, c1cb5475, be273cce, 1e8acf9a, 406e443a and b7527e58 | They add tests and mutations. The changed helpers keep their steps |
+
+The new tests of phpredis and ioredis send some commands once to an idle cluster, so a refusal by a starved node would fail them. The review found no other race in them.
