@@ -420,7 +420,7 @@ A model that wrote neither commit found no loosened test.
 
 The five new or changed tests gave their expected result in 20 runs on three cores, which other clusters loaded for part of that time. The review confirmed [one new bug](../bugs/salvage-without-slot-zero.md).
 
-## Intermittent tests and repointed mutations (34051f2b to b7527e58)
+## Intermittent tests and repointed mutations (34051f2b to cc19736e)
 
 A model that did not write them found three changes looser than necessary, and one call that had lost its test. It corrected all four.
 Each of the eleven changed or repointed mutations that it ran is caught.
@@ -442,6 +442,7 @@ Each of the eleven changed or repointed mutations that it ran is caught.
 | 7348b838, f2e8fce1 and cbf889af, the tests of token horizons | Stricter. Two expected failures became ordinary tests that require the first reply. The other edits follow a changed type and row version |
 | f2e8fce1, "the start time dates the tokens" | The same mutation, now caught by the unit test of the function that it changes. Its former test still runs |
 | 035fb210 and b70ecc04 | No earlier test is looser. The test and mutations of the truncated push went with its code, and its bug has expected failures |
+| cc19736e, `TestRestoreToATimeHasEarlierWriteAtHigherPosition` | Stricter. The expected failure became an ordinary test with the same check, and remains for cluster version 1 |
 | 1ab9d46e, 6dba7ee1, c1cb5475, be273cce, 1e8acf9a, 406e443a and b7527e58 | They add tests and mutations. The changed helpers keep their steps |
 
 The new tests of phpredis and ioredis send some commands once to an idle cluster, so a refusal by a starved node would fail them. The review found no other race in them.
