@@ -128,4 +128,13 @@ var tokenMutations = []mutation{
 	{"token jump: a restore keeps a future horizon", "backup/restore_token.go",
 		"horizon.LastExpiry.Retention == 0", "horizon.LastExpiry.Retention >= 0",
 		"testing/nodesim.TestResolveSettlesNewTokenAfterRestoreAcrossAStepBack"},
+	{"token jump: a restore counts a jump of its source toward a retention", "backup/restore_token.go",
+		"if !r.job.Progress.ShiftsTokens {\n\t\treturn row", "if true {\nreturn row",
+		"testing/nodesim.TestRestoreKeepsTokenOfBackupTakenAfterAJump"},
+	{"token jump: a restore keeps a horizon from before a jump of its source", "backup/restore_token.go",
+		"startTime - horizon.LastExpiry.Retention - order.ConvertDuration(rowformat.AgeMargin)", "0",
+		"testing/nodesim.TestResolveAbortsNoDroppedTokenOfBackupTakenAfterAJump"},
+	{"token jump: a restore raises a horizon to its start", "backup/restore_token.go",
+		" - horizon.LastExpiry.Retention - order.ConvertDuration(rowformat.AgeMargin)", "",
+		"testing/nodesim.TestResolveAbortsNoDroppedTokenOfBackupTakenAfterAJump"},
 }

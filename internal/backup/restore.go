@@ -275,7 +275,7 @@ func (r *restoreRun) newLoad() *load {
 			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {
 				return nil
 			}
-			return visit(maskGeneration(r.limitHorizon(shiftClientToken(row.DelayLegacyDeadline(delayMilliseconds), tokenShift)), mask))
+			return visit(maskGeneration(r.limitHorizon(r.restartRetention(shiftClientToken(row.DelayLegacyDeadline(delayMilliseconds), tokenShift))), mask))
 		})
 	}
 	if slices.Contains(r.hasPages[:], true) {

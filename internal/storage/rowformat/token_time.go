@@ -31,6 +31,11 @@ func NewTokenRebase(source RowScanner, lowerEnd, jumpTime order.Timestamp, reten
 	return TokenRebase{order.ConvertDuration(retention), sourceTime, order.ConvertTimestamp(lowerEnd), order.ConvertTimestamp(jumpTime)}
 }
 
+// NewTokenRestart returns the TokenRebase for a source whose token clock is unknown. It moves each earlier creation time to startTime.
+func NewTokenRestart(startTime order.Milliseconds) TokenRebase {
+	return TokenRebase{lowerEnd: startTime}
+}
+
 // ShiftLongToken returns row unchanged, unless it is a client's unexpired token that outlasts token_retention, or precedes jumpTime.
 // The lower end measures the age of any other token, which has lasted its retention by the time that a token clock follows a later jump.
 func (r TokenRebase) ShiftLongToken(row Row) Row {

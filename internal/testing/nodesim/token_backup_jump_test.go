@@ -1,0 +1,132 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// saveSnapshot returns the directory of a new backup.
+func (p procedure) saveSnapshot() string {
+	directory := p.t.TempDir()
+	_, err := backup.CreateBackup(p.t.Context(), getBackupOptions(p.Sites[0][0]), directory)
+	testutil.RequireNoError(p.t, err)
+	return directory
+}
+
+// saveSalvage returns the directory of a new salvage at m.
+func (p procedure) saveSalvage(m *Machine) string {
+	directory, _, err := p.runSalvage(m, false)
+	testutil.RequireNoError(p.t, err)
+	return directory
+}
+
+// saveChanges returns the directory of a new backup with a change log.
+func (p procedure) saveChanges() string {
+	ctx, cancel := context.WithCancel(p.t.Context())
+	defer cancel()
+	directory := p.t.TempDir()
+	_, err := backup.FollowBackup(ctx, getBackupOptions(p.Sites[0][0]), directory, func(*backup.Manifest) { time.AfterFunc(stepSettlingDuration, cancel) })
+	testutil.RequireNoError(p.t, err)
+	return directory
+}
+
+func TestRestoreKeepsTokenOfBackupTakenAfterAJump(t *testing.T) {
+	const retention = 2 * time.Minute
+	for name, test := range map[string]struct {
+		jump       time.Duration
+		saveBackup func(procedure) string
+	}{
+		"snapshot":                 {clockStep, procedure.saveSnapshot},
+		"change log":               {clockStep, procedure.saveChanges},
+		"salvage":                  {clockStep, func(p procedure) string { return p.saveSalvage(p.Sites[0][0]) }},
+		"jump below the retention": {retention * 3 / 4, procedure.saveSnapshot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = retention
+				testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+				destination := p.startDestination(retention, test.jump)
+				time.Sleep(retention) // The destination's token clock then follows its lower end.
+				m, payment := destination.Sites[0][0], []any{"ONCE", "payment", "DECRBY", "wallet", 2}
+				writeTime := time.Now()
+				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+				rebootWithSkew(test.jump, p.ListMachines()...)
+				destination.restoreBackup(test.saveBackup(p))
+				time.Sleep(time.Until(writeTime.Add(retention * 3 / 4)))
+				destination.requireFirstReply(m, "[committed -2]", "RESOLVE", "wallet", "payment", int(time.Since(writeTime).Seconds())+1)
+				destination.requireFirstReply(m, "-2", payment...)
+				destination.requireFirstReply(m, "[aborted]", "RESOLVE", "wallet", "unused", int(time.Since(writeTime).Seconds())+1)
+				time.Sleep(retention)
+				destination.requireFirstReply(m, "-4", payment...)
+			})
+		})
+	}
+}
+
+// startDestination returns a second cluster that waits for a restore, and whose clocks have skew.
+func (p procedure) startDestination(retention, skew time.Duration) procedure {
+	scenario := p.scenario
+	scenario.TokenRetention = retention
+	destination := procedure{newCluster(scenario, p.reportFailure), p.t}
+	p.t.Cleanup(destination.killAll)
+	for _, m := range destination.ListMachines() {
+		m.SetClockSkew(skew)
+		m.Start()
+	}
+	destination.waitForSuccess(destination.Sites[0][0].GetAdminClient().InitializeForRestore)
+	return destination
+}
+
+func (p procedure) restoreBackup(directory string) {
+	_, err := backup.RestoreBackup(p.t.Context(), getBackupOptions(p.Sites[0][0]), directory)
+	testutil.RequireNoError(p.t, err)
+}
+
+// The destination starts before the write, so neither its start nor a jump of its own time makes RESOLVE reply "forgotten".
+func TestResolveAbortsNoDroppedTokenOfBackupTakenAfterAJump(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.scenario.TokenRetention = 4 * stepSettlingDuration
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		destination := p.startDestination(time.Hour, clockStep)
+		time.Sleep(time.Minute)
+		writeTime := p.dropFirstToken()
+		rebootWithSkew(clockStep, p.ListMachines()...)
+		directory := p.saveSnapshot()
+		restoreTime := time.Now()
+		destination.restoreBackup(directory)
+		destination.requireResolution("[forgotten]", "token0", writeTime)
+		destination.requireResolution("[aborted]", "unused", restoreTime.Add(-2*stepSettlingDuration))
+	})
+}
+
+// A horizon of cluster version 1 has no LastExpiry, so only the age of the backup moves it.
+func TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1(t *testing.T) {
+	for name, saveBackup := range map[string]func(procedure) string{
+		"snapshot": procedure.saveSnapshot,
+		"salvage": func(p procedure) string {
+			time.Sleep(storeFlushDuration)
+			directory := p.saveSalvage(p.startSoleSurvivor(clockStep))
+			startMachines(p.ListMachines(0, 1)...)
+			return directory
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = stepSettlingDuration
+				p.bootstrapWithVersion(formats.FirstCluster)
+				writeTime := p.dropFirstToken()
+				directory := saveBackup(p)
+				rebootWithSkew(clockStep, p.ListMachines()...)
+				p.restoreIntoEmptiedCluster(directory, nil)
+				p.requireResolution("[forgotten]", "token0", writeTime)
+			})
+		})
+	}
+}
