@@ -266,7 +266,7 @@ func (r *restoreRun) newLoad() *load {
 	for _, listed := range r.Files {
 		l.parts = append(l.parts, listed.part)
 	}
-	mask := r.job.getGenerationNonce()
+	mask, rebase := r.job.getGenerationNonce(), r.buildTokenRebase()
 	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
 		tokenShift := r.computeTokenShift(r.Files[index])
@@ -275,7 +275,7 @@ func (r *restoreRun) newLoad() *load {
 			if row.StorageKey[0] == rowformat.RowPage || row.StorageKey[0] == rowformat.RowGarbage && row.DecodeGarbage().HasRecord() {
 				return nil
 			}
-			return visit(maskGeneration(r.limitHorizon(r.restartRetention(shiftClientToken(row.DelayLegacyDeadline(delayMilliseconds), tokenShift))), mask))
+			return visit(maskGeneration(r.limitHorizon(rebase.RebaseRow(shiftClientToken(row.DelayLegacyDeadline(delayMilliseconds), tokenShift))), mask))
 		})
 	}
 	if slices.Contains(r.hasPages[:], true) {

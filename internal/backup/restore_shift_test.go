@@ -36,3 +36,14 @@ func TestFillFromDatesItsStreamByTheEndOfTheChanges(t *testing.T) {
 		t.Errorf("the header is %+v; expected the time 9000", header)
 	}
 }
+
+func TestRestoreLimitsHorizonToTheUpperEnd(t *testing.T) {
+	r := &restoreRun{job: &job{StartTime: time.UnixMilli(100_000), Uncertainty: 70 * time.Second}}
+	for createdAt, expected := range map[order.Milliseconds]order.Milliseconds{150_000: 150_000, 200_000: 170_000} {
+		horizon := rowformat.Horizon{CreatedAt: createdAt, LastExpiry: rowformat.LastExpiry{CreatedAt: createdAt, Retention: 3000}}
+		row := r.limitHorizon(rowformat.Row{StorageKey: []byte{rowformat.RowHorizon, 0, 0}, Value: rowformat.EncodeHorizon(horizon)})
+		if actual := rowformat.DecodeHorizon(row.Value).CreatedAt; actual != expected {
+			t.Errorf("the horizon %d becomes %d, expected %d", createdAt, actual, expected)
+		}
+	}
+}

@@ -84,18 +84,22 @@ func shiftClientToken(row rowformat.Row, shift order.Milliseconds) rowformat.Row
 	return row
 }
 
-// restartRetention moves the creation time of a client's unexpired token forward to the start of the job, and returns any other
-// row unchanged. A backup does not show how much of a token's age is a jump of its source's time (rule S11).
-func (r *restoreRun) restartRetention(row rowformat.Row) rowformat.Row {
-	if !r.job.Progress.ShiftsTokens {
-		return row
-	}
-	return rowformat.NewTokenRestart(order.Milliseconds(r.job.StartTime.UnixMilli())).ShiftLongToken(row)
+// getLatestStartTime returns an upper bound of the start of the job, whose StartTime is the lower end of one node.
+func (r *restoreRun) getLatestStartTime() order.Milliseconds {
+	return order.Milliseconds(r.job.StartTime.Add(r.job.Uncertainty).UnixMilli())
 }
 
-// limitHorizon moves a horizon that is after the start of the job back to it, as after a step back of the clocks. It raises one that
-// a jump ahead may have left too old, until RESOLVE forgets each write whose age at that start reaches the LastExpiry's retention. It returns
-// any other row unchanged, and a horizon without a LastExpiry, which RESOLVE needs if the cluster is behind and later jumps ahead.
+// buildTokenRebase returns the TokenRebase that starts the retention of each unexpired token again at the start of the job.
+// A backup does not show how much of a token's age is a jump of its source's time (rule S11).
+func (r *restoreRun) buildTokenRebase() rowformat.TokenRebase {
+	if !r.job.Progress.ShiftsTokens {
+		return rowformat.TokenRebase{}
+	}
+	return rowformat.NewTokenRestart(order.Milliseconds(r.job.StartTime.UnixMilli()), r.getLatestStartTime())
+}
+
+// limitHorizon moves a horizon that is after the start of the job back to it, as after a step back of the clocks. It returns any
+// other row unchanged, and a horizon without a LastExpiry, which RESOLVE needs if the cluster is behind and later jumps ahead.
 func (r *restoreRun) limitHorizon(row rowformat.Row) rowformat.Row {
 	if row.StorageKey[0] != rowformat.RowHorizon {
 		return row
@@ -104,8 +108,5 @@ func (r *restoreRun) limitHorizon(row rowformat.Row) rowformat.Row {
 	if horizon.LastExpiry.Retention == 0 {
 		return row
 	}
-	startTime := order.Milliseconds(r.job.StartTime.UnixMilli())
-	row = row.ShiftTimes(min(startTime-max(horizon.CreatedAt, horizon.LastExpiry.CreatedAt), 0))
-	minimum := rowformat.Horizon{CreatedAt: startTime - horizon.LastExpiry.Retention - order.ConvertDuration(rowformat.AgeMargin)}
-	return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.EncodeHorizon(rowformat.DecodeHorizon(row.Value).Merge(minimum))}
+	return row.ShiftTimes(min(r.getLatestStartTime()-max(horizon.CreatedAt, horizon.LastExpiry.CreatedAt), 0))
 }

@@ -96,7 +96,7 @@ func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
 		case mode != RowModeCopy && row.IsNotificationSetting() && x.GetClusterVersion() >= 2:
 			x.restoreNotificationSetting(row)
 		case mode == RowModeCopy || !x.isBehindHorizon(row):
-			row = x.convertCoveredToken(row, mode)
+			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)
 		}
@@ -120,15 +120,15 @@ func (x *executor) isBehindHorizon(row rowformat.Row) bool {
 	return isStored && stored.CreatedAt > rowformat.DecodeHorizon(row.Value).CreatedAt
 }
 
-// convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,
-// or an unexpired one that needs a row of kind RowToken by isBoundAhead or computeBoundLead. A slot move keeps only its source's marks, since
+// convertCoveredToken returns row unchanged, unless it is an unexpired token that needs a row of kind RowToken by isBoundAhead or
+// computeBoundLead. Only before cluster version 2 does it mark a token that is past its deadline as expired, since
 // the lower end may be ahead of the token clock (rule S11).
-func (x *executor) convertCoveredToken(row rowformat.Row, mode RowMode) rowformat.Row {
+func (x *executor) convertCoveredToken(row rowformat.Row) rowformat.Row {
 	if row.StorageKey[0] != rowformat.RowCompactToken || len(row.Value) == 0 {
 		return row
 	}
 	var token rowformat.TokenRecord
-	mayMark := x.hasClockChecks && (mode != RowModeCopy || x.GetClusterVersion() < 2)
+	mayMark := x.hasClockChecks && x.GetClusterVersion() < 2
 	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); mayMark && token.Deadline < x.now.earliest {
 		return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.MarkTokenExpired(row.Value)}
 	}

@@ -93,7 +93,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.R
 			if w.hasDeltaMismatch {
 				previous = nil
 			}
-			if isSelected(row) && w.unsent.AddRow(w.TokenRebase.ShiftLongToken(row.Clone()), previous) {
+			if isSelected(row) && w.unsent.AddRow(w.TokenRebase.RebaseRow(row.Clone()), previous) {
 				if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 					return err
 				}
@@ -106,7 +106,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.R
 // WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
 func (w *Writer) WriteRows(ctx context.Context, rows []rowformat.Row) error {
 	for _, row := range rows {
-		if w.unsent.AddRow(w.TokenRebase.ShiftLongToken(row), nil) {
+		if w.unsent.AddRow(w.TokenRebase.RebaseRow(row), nil) {
 			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 				return err
 			}

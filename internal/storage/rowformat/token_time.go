@@ -31,9 +31,24 @@ func NewTokenRebase(source RowScanner, lowerEnd, jumpTime order.Timestamp, reten
 	return TokenRebase{order.ConvertDuration(retention), sourceTime, order.ConvertTimestamp(lowerEnd), order.ConvertTimestamp(jumpTime)}
 }
 
-// NewTokenRestart returns the TokenRebase for a source whose token clock is unknown. It moves each earlier creation time to startTime.
-func NewTokenRestart(startTime order.Milliseconds) TokenRebase {
-	return TokenRebase{lowerEnd: startTime}
+// NewTokenRestart returns the TokenRebase for a source whose token clock and jumps are unknown, at a time from earliest
+// to latest. It moves each earlier creation time to latest.
+func NewTokenRestart(earliest, latest order.Milliseconds) TokenRebase {
+	return TokenRebase{lowerEnd: latest, jumpTime: earliest}
+}
+
+// RebaseRow is ShiftLongToken that also raises a horizon with a LastExpiry, since the destination does not know jumpTime. RESOLVE
+// then replies "forgotten" for each write that precedes jumpTime, and whose age at lowerEnd reaches the retention of that LastExpiry.
+func (r TokenRebase) RebaseRow(row Row) Row {
+	if row.StorageKey[0] != RowHorizon {
+		return r.ShiftLongToken(row)
+	}
+	horizon := DecodeHorizon(row.Value)
+	minimum := min(r.lowerEnd-horizon.LastExpiry.Retention, r.jumpTime) - order.ConvertDuration(AgeMargin)
+	if horizon.LastExpiry.Retention == 0 || horizon.CreatedAt >= minimum {
+		return row
+	}
+	return Row{StorageKey: row.StorageKey, Value: EncodeHorizon(Horizon{minimum, horizon.LastExpiry})}
 }
 
 // ShiftLongToken returns row unchanged, unless it is a client's unexpired token that outlasts token_retention, or precedes jumpTime.

@@ -3,12 +3,16 @@
 package nodesim
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
 	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -129,4 +133,90 @@ func TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1(t *testing.
 			})
 		})
 	}
+}
+
+// cancellingWriter calls cancel at the first write that contains trigger.
+type cancellingWriter struct {
+	trigger string
+	cancel  context.CancelFunc
+}
+
+func (w cancellingWriter) Write(output []byte) (int, error) {
+	if bytes.Contains(output, []byte(w.trigger)) {
+		w.cancel()
+	}
+	return len(output), nil
+}
+
+func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
+	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
+		m, directory := p.Sites[0][0], p.saveSnapshot()
+		restartEmpty(p.ListMachines()...)
+		p.waitForSuccess(m.GetAdminClient().InitializeForRestore)
+		ctx, cancel := context.WithCancel(p.t.Context())
+		defer cancel()
+		options := getBackupOptions(m)
+		options.Progress = cancellingWriter{"restore", cancel} // The job is stored before that phase starts.
+		if _, err := backup.RestoreBackup(ctx, options, directory); !errors.Is(err, context.Canceled) {
+			p.t.Fatalf("the first run returned %v; expected %v", err, context.Canceled)
+		}
+		rebootWithSkew(skew, p.ListMachines()...)
+		p.restoreBackup(directory)
+	})
+}
+
+// listPartitionMachines returns the machine with index at each site.
+func (p procedure) listPartitionMachines(index int) (machines []*Machine) {
+	for _, site := range p.Sites {
+		machines = append(machines, site[index])
+	}
+	return machines
+}
+
+// writeShortTokens writes key with the tokens "token0" to "token19", for ten times stepSettlingDuration.
+func (p procedure) writeShortTokens(m *Machine, key string) {
+	for index := range 20 {
+		p.waitForReply(m, "OK", "ONCE", fmt.Sprint("token", index), "SET", key, "sold")
+		time.Sleep(stepSettlingDuration / 2)
+	}
+}
+
+// The nodes of the destination start before the write, and their time does not jump.
+func TestResolveAbortsNoDroppedTokenOfASlotMovedAfterAJump(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.scenario.TokenRetention = stepSettlingDuration
+		stepClocks(-clockStep, p.listPartitionMachines(1)...)
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		p.scenario.TokenRetention = time.Hour
+		rebootWithSkew(0, p.listPartitionMachines(0)...)
+		time.Sleep(time.Minute)
+		m, key, writeTime := p.Sites[0][0], "seat{"+storedKeys[1]+"}", time.Now()
+		p.writeShortTokens(p.Sites[0][1], key)
+		rebootWithSkew(0, p.listPartitionMachines(1)...)
+		change := p.buildChange()
+		change.Target.PartitionCount = 1
+		_, err := change.Run(t.Context())
+		testutil.RequireNoError(t, err)
+		p.waitForReply(m, "sold", "GET", key)
+		p.requireFirstReply(m, "[forgotten]", "RESOLVE", key, "token0", int(time.Since(writeTime).Seconds())+1)
+		p.requireFirstReply(m, "[aborted]", "RESOLVE", key, "unused", 1)
+	})
+}
+
+func TestResolveSettlesNewTokenAfterAcceptTimeMovesAPartitionBack(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.scenario.TokenRetention = stepSettlingDuration
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		m, key := p.Sites[0][1], "seat{"+storedKeys[1]+"}"
+		rebootWithSkew(clockStep, p.listPartitionMachines(1)...)
+		p.writeShortTokens(m, key)
+		stepClocks(0, p.listPartitionMachines(1)...)
+		_, err := p.Sites[0][0].GetAdminClient().AcceptTime(t.Context())
+		testutil.RequireNoError(t, err)
+		time.Sleep(time.Minute)
+		p.waitForReply(m, "sold", "GET", key)
+		knownissue.ExpectFailure(t, func() error { return p.checkReply("[aborted]", "[forgotten]", "RESOLVE", key, "unused", 1) })
+	})
 }
