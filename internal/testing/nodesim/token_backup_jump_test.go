@@ -3,10 +3,12 @@
 package nodesim
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,33 +137,27 @@ func TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1(t *testing.
 	}
 }
 
-// cancellingWriter calls cancel at the first write that contains trigger.
-type cancellingWriter struct {
-	trigger string
-	cancel  context.CancelFunc
-}
+// notifyingWriter calls its function at each write.
+type notifyingWriter func()
 
-func (w cancellingWriter) Write(output []byte) (int, error) {
-	if bytes.Contains(output, []byte(w.trigger)) {
-		w.cancel()
-	}
+func (notify notifyingWriter) Write(output []byte) (int, error) {
+	notify()
 	return len(output), nil
 }
 
 func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
 	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
-		m, directory := p.Sites[0][0], p.saveSnapshot()
+		m, directory, movedDirectory := p.Sites[0][0], p.saveSnapshot(), filepath.Join(p.t.TempDir(), "moved")
 		restartEmpty(p.ListMachines()...)
 		p.waitForSuccess(m.GetAdminClient().InitializeForRestore)
-		ctx, cancel := context.WithCancel(p.t.Context())
-		defer cancel()
 		options := getBackupOptions(m)
-		options.Progress = cancellingWriter{"restore", cancel} // The job is stored before that phase starts.
-		if _, err := backup.RestoreBackup(ctx, options, directory); !errors.Is(err, context.Canceled) {
-			p.t.Fatalf("the first run returned %v; expected %v", err, context.Canceled)
+		// The first output ends the check of the files. The run then stores its job, and cannot read a row.
+		options.Progress = notifyingWriter(sync.OnceFunc(func() { testutil.RequireNoError(p.t, os.Rename(directory, movedDirectory)) }))
+		if _, err := backup.RestoreBackup(p.t.Context(), options, directory); !errors.Is(err, os.ErrNotExist) {
+			p.t.Fatalf("the first run returned %v; expected %v", err, os.ErrNotExist)
 		}
 		rebootWithSkew(skew, p.ListMachines()...)
-		p.restoreBackup(directory)
+		p.restoreBackup(movedDirectory)
 	})
 }
 
