@@ -296,8 +296,8 @@ func TestCopiedTokenIsValidOnlyUntilItsDeadline(t *testing.T) {
 		"59m59s": "RESOLVE a t 3599 => *2 committed :1 \n ONCE t INCR a => :1",
 		"1h1s":   "retention 2h \n RESOLVE a t 3601 => *1 forgotten \n ONCE t INCR a => :2",
 	} {
-		// A restore judges the deadline itself, and so does a slot move before cluster version 2.
-		for mode, payloadVersion := range map[command.RowMode]uint8{command.RowModeOverwrite: 0, command.RowModeCopy: 8} {
+		// Before cluster version 2, a restore and a slot move judge the deadline themselves.
+		for mode, payloadVersion := range map[command.RowMode]uint8{command.RowModeOverwrite: 8, command.RowModeCopy: 8} {
 			source, target := newDatabase(t), newDatabase(t)
 			source.runScript("ONCE t INCR a => :1")
 			target.runScript("above 1m \n advance " + delay)
@@ -306,6 +306,18 @@ func TestCopiedTokenIsValidOnlyUntilItsDeadline(t *testing.T) {
 			target.version = 0
 			target.runScript(script)
 		}
+	}
+}
+
+// The target's lower end may have jumped since the start of the restore, so only its sweep drops the token.
+func TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep(t *testing.T) {
+	for _, targetScript := range []string{"advance 1h1s", "ONCE other INCR b \n advance 1h1s \n sweep \n advance 2s \n sweep"} {
+		source, target := newDatabase(t), newDatabase(t)
+		source.runScript("ONCE t INCR a => :1")
+		target.runScript("above 1m \n " + targetScript)
+		target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
+		target.runScript("retention 2h \n RESOLVE a t 3601 => *2 committed :1 \n ONCE t INCR a => :1")
+		target.runScript("sweep \n advance 2s \n sweep \n RESOLVE a t 3601 => *1 forgotten \n ONCE t INCR a => :2")
 	}
 }
 
