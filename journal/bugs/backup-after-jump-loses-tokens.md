@@ -1,0 +1,39 @@
+# A restore or a slot move after a jump of the time lost tokens
+
+**Found by** a model that tested the [fix of the token horizons](token-horizon-across-wrong-clocks.md). In each case `RESOLVE` replied `aborted` for a committed write.
+
+| Case | Retention | Cause | Fix |
+| --- | --- | --- | --- |
+| 1. All sites reboot with clocks 2 h later, and a backup from after that is restored. `ONCE` also ran twice, in 50 of 50 cases | Default | The source kept the tokens only because its token clock lagged. The restore added only the backup's age, so they were past their deadlines | A restore moves the creation time of each unexpired token to its own start |
+| 2. A restore is interrupted, and resumes after such a reboot. `ONCE` also ran twice | Default | The executor marked a restored token as expired by the lower end | From cluster version 2 on, only the sweep drops it, as after a slot move |
+| 3. Tokens expire, their source jumps, and its backup is restored into a cluster that started before the writes | Longer in the destination | Only the proposer's own start and jumps made `RESOLVE` distrust a horizon | A restore raises each horizon to its start, minus the retention of the last expiry and 30 s |
+| 4. The same with a slot move | Raised | The same | The move raises it likewise, but only for the writes before its source's start or last jump |
+| 5. The node that dates a restore has an open interval, with a lower end 70 s late | Longer in the destination | The restore lowered the horizons to that lower end. No release has this | It lowers them to the upper end |
+
+Cases 1, 3 and 5 change only the command-line tool, and case 4 only the rows that a move sends. They need no new format, and apply to existing backups, change logs and salvages.
+
+| Option for case 1, by reasoning | Gap |
+| --- | --- |
+| Shift the tokens in the source's snapshot, as a slot move does | A change log has the stored rows, and a salvage may have no token clock |
+| Shift only the tokens that are past their deadline | A jump below the retention still shortens the others |
+| Take the source's token clock from the horizons | An earlier restore or a step back can leave a horizon ahead of that clock |
+
+## Cost
+
+- A restored token lasts its whole retention, or its `EX`, from the start of the restore. That is longer than before by its age at the backup, so the cluster can store twice as many tokens for one retention.
+- If the destination's retention exceeds that of the last expired token, `RESOLVE` replies `forgotten` to each write that was older than the shorter one at the restore, also under right clocks.
+  A slot move does so only where its source's coordinator did. Under a constant retention neither raise affects a reply while the interval is closed.
+- A resumed move copies the buckets with a raised horizon again, since their digests differ.
+
+## Limits
+
+By the code, case 2 remains before cluster version 2, as it does for a slot move. Cases 3 and 4 remain for tokens that expired before the finalization, whose horizons have no last expiry.
+
+## Tests
+
+`nodesim/token_backup_jump_test.go` has cases 1 to 4, and `backup.TestRestoreLimitsHorizonToTheUpperEnd` has case 5.
+
+`TestCopiedTokenIsValidOnlyUntilItsDeadline` expected a restore of cluster version 2 to judge a token by the lower end, which is case 2. It now restores under cluster version 1 with the same assertions.
+`TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep` requires those replies after the sweep under cluster version 2.
+
+The new start of the retention masked two mutants of the backup's age. That age still moves the horizons, so `TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1` now catches them.
