@@ -36,4 +36,5 @@ By the code, case 2 remains before cluster version 2, as it does for a slot move
 `TestCopiedTokenIsValidOnlyUntilItsDeadline` expected a restore of cluster version 2 to judge a token by the lower end, which is case 2. It now restores under cluster version 1 with the same assertions.
 `TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep` requires those replies after the sweep under cluster version 2.
 
-The new start of the retention masked two mutants of the backup's age. That age still moves the horizons, so `TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1` now catches them.
+The new start of the retention masked two mutants of the backup's age. That age still moves the horizons, so `TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1`
+and a new case of `TestRestoreOfSalvageAtClockThatIsAheadRepeatsNoToken` now catch them.

@@ -53,6 +53,14 @@ func TestRestoreOfSalvageAtClockThatIsAheadRepeatsNoToken(t *testing.T) {
 		rebootWithSkew(skew, p.ListMachines()...)
 		p.restoreIntoEmptiedCluster(directory, nil)
 	})
+	t.Run("dropped token", func(t *testing.T) { // A client repeats a write that RESOLVE aborts.
+		requireVersion1TokenForgotten(t, func(p procedure) string {
+			time.Sleep(storeFlushDuration)
+			directory := p.saveSalvage(p.startSoleSurvivor(clockStep))
+			startMachines(p.ListMachines(0, 1)...)
+			return directory
+		})
+	})
 }
 
 // missAcceptedStep stops the third site's machine. The others then accept step, and acknowledge a write at writeTime on their clocks.

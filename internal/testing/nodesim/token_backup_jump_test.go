@@ -112,29 +112,22 @@ func TestResolveAbortsNoDroppedTokenOfBackupTakenAfterAJump(t *testing.T) {
 	})
 }
 
+// requireVersion1TokenForgotten restores the result of saveBackup with clocks ahead and a longer retention.
 // A horizon of cluster version 1 has no LastExpiry, so only the age of the backup moves it.
+func requireVersion1TokenForgotten(t *testing.T, saveBackup func(procedure) string) {
+	runProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		p.scenario.TokenRetention = stepSettlingDuration
+		p.bootstrapWithVersion(formats.FirstCluster)
+		writeTime := p.dropFirstToken()
+		directory := saveBackup(p)
+		rebootWithSkew(clockStep, p.ListMachines()...)
+		p.restoreIntoEmptiedCluster(directory, nil)
+		p.requireResolution("[forgotten]", "token0", writeTime)
+	})
+}
+
 func TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1(t *testing.T) {
-	for name, saveBackup := range map[string]func(procedure) string{
-		"snapshot": procedure.saveSnapshot,
-		"salvage": func(p procedure) string {
-			time.Sleep(storeFlushDuration)
-			directory := p.saveSalvage(p.startSoleSurvivor(clockStep))
-			startMachines(p.ListMachines(0, 1)...)
-			return directory
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-				p.scenario.TokenRetention = stepSettlingDuration
-				p.bootstrapWithVersion(formats.FirstCluster)
-				writeTime := p.dropFirstToken()
-				directory := saveBackup(p)
-				rebootWithSkew(clockStep, p.ListMachines()...)
-				p.restoreIntoEmptiedCluster(directory, nil)
-				p.requireResolution("[forgotten]", "token0", writeTime)
-			})
-		})
-	}
+	requireVersion1TokenForgotten(t, procedure.saveSnapshot)
 }
 
 // notifyingWriter calls its function at each write.
