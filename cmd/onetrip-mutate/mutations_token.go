@@ -72,7 +72,7 @@ var tokenMutations = []mutation{
 		"!x.isBoundAhead(boundLimit)", "boundLimit > 0",
 		"command.TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired"},
 	{"token bound: a future bound covers a moved token", "command/run_rows.go",
-		"row = x.convertCoveredToken(row, mode)", "",
+		"row = x.convertCoveredToken(row)", "",
 		"command.TestMovedTokenLastsItsRetentionUnderAFutureBound"},
 	{"token bound: a logged token moves to another row", "command/token.go",
 		"x.hasClockChecks && ", "",
