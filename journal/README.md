@@ -233,17 +233,20 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Bugs
 
+- [After `accept-time` moves a partition back, RESOLVE settles no new token](bugs/accept-time-back-makes-resolve-forget.md)
 - [`accept-time` moved an absolute deadline](bugs/accept-time-moves-absolute-deadline.md)
 - [`redis.acl_check_cmd` panicked in the compilation of `EVAL`](bugs/acl-check-in-token-probe.md)
 - [`scheme set` and `verify` failed when a partition was deleted](bugs/admin-commands-fail-during-shrink.md)
 - [Admission refused after 333 ms, and its throttle outlasted an overload](bugs/admission-sheds-early.md)
 - [redis-py's asyncio cluster client does not fail over](bugs/asyncio-client-keeps-replica-role.md)
 - [A returning replica took a snapshot although its peers had the log](bugs/backlog-starves-later-streams.md)
+- [A restore or a slot move after a jump of the time lost tokens](bugs/backup-after-jump-loses-tokens.md)
 - [A backup during a restore was empty, with exit status 0](bugs/backup-during-restore-is-empty.md)
 - [A backup without its change log counted as intact, and none had the notification setting](bugs/backup-lacks-change-log-or-setting.md)
 - [A finished backup was gone after a power loss](bugs/backup-lost-after-power-loss.md)
 - [A backup's manifest was readable by everyone](bugs/backup-manifest-is-readable.md)
 - [A backup at a restarted node reorders a hold and its counter](bugs/backup-reorders-deadlines.md)
+- [A backup test asked one node for a deadline that another had set](bugs/backup-test-reads-deadline-of-another-node.md)
 - [The booking checks miss lost orders, half holds and wrong counter replies](bugs/bench-misses-lost-orders.md)
 - [Writes to a large bitmap ended a following backup](bugs/bitmap-writes-end-following-backup.md)
 - [A blocked coordinator was never replaced, and a panic could hang](bugs/blocked-coordinator-is-never-replaced.md)
@@ -258,6 +261,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [BullMQ records successful jobs as failed after a brief refusal](bugs/bullmq-fails-successful-job-after-refusal.md)
 - [A burst of scripts that had become long stalled a partition](bugs/burst-of-long-scripts-stalls-partition.md)
 - [Scripts of a long burst shared results of TIME](bugs/burst-of-scripts-shares-time.md)
+- [A burst on a large value is sometimes refused on a busy host](bugs/burst-on-large-value-evicts-origin.md)
 - [The last holds of a burst took three round trips](bugs/burst-outdates-its-stamps.md)
 - [A cache of about 64 GiB would exhaust `vm.max_map_count`](bugs/cache-exhausts-map-count.md)
 - [Cached scripts exceed a node's memory](bugs/cached-scripts-exceed-memory.md)
@@ -338,6 +342,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The first upgraded node makes other nodes refuse pipelined MGETs](bugs/first-upgraded-node-refuses-reads.md)
 - [A followed backup covers no time while one partition's clocks are far ahead](bugs/follower-covers-no-time-under-wrong-clocks.md)
 - [`backup --follow` waited indefinitely for nodes that were gone](bugs/follower-keeps-outdated-addresses.md)
+- [`backup --follow` needed a majority of the nodes](bugs/follower-needs-majority-of-nodes.md)
 - [A node without a replica passed `/readyz` while cut off](bugs/forwarding-node-stays-ready.md)
 - [The delegate of a frozen epoch looks delayed for good](bugs/frozen-delegate-looks-delayed.md)
 - [A full disk repeats a snapshot transfer](bugs/full-disk-repeats-snapshot.md)
@@ -381,6 +386,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A joining node panicked](bugs/joining-node-panics.md)
 - [A joining node reopened a completed restore](bugs/joining-node-reopens-restore.md)
 - [ioredis's `keyPrefix` makes `CHECK` guard another key](bugs/key-prefix-disables-check.md)
+- [ioredis's `keyPrefix` skips `XBACKLOG` and `DELIFEQ`](bugs/key-prefix-skips-xbacklog-and-delifeq.md)
 - [A connection's key stays refused after one fault](bugs/key-stays-refused-after-fault.md)
 - [`KEYS` omits live keys after a `WATCH` of an absent key](bugs/keys-omits-live-keys-after-watch.md)
 - [`KEYS` omitted a key that was renewed in time](bugs/keys-omits-renewed-key.md)
@@ -403,6 +409,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A write's duplicate got another result than its first attempt](bugs/limit-error-leaves-token-open.md)
 - [Three commands within the documented limits were refused](bugs/limits-refuse-documented-commands.md)
 - [Listings were refused at a site with a node down](bugs/listing-cut-takes-two-attempts.md)
+- [`KEYS` and `DBSIZE` got `-NOQUORUM` during a short failover](bugs/listing-is-refused-during-failover.md)
 - [`KEYS` and `DBSIZE` are refused when a partition is retired](bugs/listings-are-refused-at-retirement.md)
 - [Listings between writes stall a shared connection](bugs/listings-stall-shared-connection.md)
 - [With local reads, transactions were refused after a reboot with late clocks](bugs/local-reads-refuse-transactions-after-late-clocks.md)
@@ -415,6 +422,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The length of a Lua table with nil differed from Redis](bugs/lua-table-length.md)
 - [A malformed page of a collection restarts its node indefinitely](bugs/malformed-page-restarts-node.md)
 - [A mass expiry failed unrelated writes](bugs/mass-expiry-fails-writes.md)
+- [A deadline near 2^63-1 ms is lowered by an accepted step](bugs/maximum-deadline-is-lowered.md)
 - [One rolled-back disk forked the membership](bugs/membership-forks.md)
 - [A transaction's message is overtaken](bugs/message-is-overtaken.md)
 - [`MGET` and `STALEGET` return a state that never existed](bugs/mget-returns-impossible-state.md)
@@ -452,10 +460,14 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Parts of the listed libraries fail](bugs/parts-of-libraries-fail.md)
 - [A hold lost its refund after a pause of the coordinator](bugs/paused-coordinator-drops-refund.md)
 - [One paused partner node gives carts at its site `-NOQUORUM`](bugs/paused-partner-node-gives-noquorum.md)
+- [phpredis's `RedisCluster` runs part of a `MULTI` at shard addresses](bugs/phpredis-cluster-splits-multi.md)
 - [phpredis mishandles an error reply to `EXEC`](bugs/phpredis-mishandles-exec-errors.md)
+- [phpredis reports no error of an `EXEC` inside `pipeline()`](bugs/phpredis-pipeline-hides-exec-error.md)
 - [With phpredis's key prefix, a false `CHECK` passes](bugs/phpredis-prefix-disables-check.md)
 - [phpredis reads a refusal as a missing key](bugs/phpredis-reads-refusal-as-missing-key.md)
+- [A phpredis subscriber misses the close of its connection](bugs/phpredis-subscriber-misses-close.md)
 - [`redis-cli --pipe` exits during a long load](bugs/pipe-mode-exits-silently.md)
+- [A long pipeline across partitions on common keys is mostly refused](bugs/pipeline-on-hot-keys-is-refused.md)
 - [A pipelined `EXEC` runs behind a failed `WATCH`](bugs/pipelined-exec-ignores-failed-watch.md)
 - [Pipelined transactions that only publish are refused](bugs/pipelined-publications-are-refused.md)
 - [A connection's reads went backwards, or missed its earlier write](bugs/pipelined-reads-out-of-order.md)
@@ -476,6 +488,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A rebooted majority refuses writes, and a wrong `trust-disk` loses them](bugs/rebooted-majority-refuses-writes.md)
 - [`redis-cli --cluster info` reported 499 keys of 300](bugs/redis-cli-miscounts-keys.md)
 - [At shard addresses, redis-py reordered a pipeline with `ONCE token MSETEX`](bugs/redis-py-reorders-once-msetex.md)
+- [An import test failed when Redis restarted slowly](bugs/redis-restart-outlasts-retries-in-test.md)
 - [A test failed with "Background save already in progress"](bugs/redis-save-refused-in-test.md)
 - [A refund to a fraction, or after BITOP, is dropped](bugs/refund-is-dropped.md)
 - [One command on a tree of refunds stalled its partition](bugs/refund-tree-stalls-partition.md)
@@ -499,6 +512,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A replica was made a voter while it was seconds behind](bugs/replica-serves-while-far-behind.md)
 - [Replies came after more than 4 s](bugs/reply-later-than-four-seconds.md)
 - [A resend of a partly refused pipeline reorders one key's writes](bugs/resent-pipeline-is-reordered.md)
+- [The test of a CPU resize misses a new thread](bugs/resize-test-misses-a-thread.md)
 - [A pipeline of `RESOLVE`s with long recorded replies failed other clients' writes](bugs/resolve-pipeline-stalls-partition.md)
 - [A node's restart delayed the holds that it had placed while the clocks disagreed](bugs/restart-delays-provisional-deadline.md)
 - [A restore could not finish after 24 hours](bugs/restore-cannot-resume-after-a-day.md)
@@ -569,12 +583,14 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Three failures in a row refuse transactions at healthy sites](bugs/staggered-failures-refuse-transactions.md)
 - [Stale keys survived two interrupted imports](bugs/stale-keys-survive-two-interruptions.md)
 - [A `STALEGET` made the write before it fail](bugs/stale-read-refuses-returned-write.md)
+- [Two tests of queued stale reads assume a single step](bugs/stale-read-tests-assume-one-step.md)
 - [`STALEGET` exceeds its limit on age](bugs/staleget-exceeds-age-limit.md)
 - [A starved node answered after more than 4 s](bugs/stall-is-not-counted-toward-deadline.md)
 - [Two kinds of connection outlived their timeouts](bugs/stalled-connections-outlive-timeouts.md)
 - [A stalled partition fills its node's disk](bugs/stalled-partition-fills-the-disk.md)
 - [A replica that completed nothing was advertised to routers](bugs/stalled-replica-is-advertised.md)
 - [A stalling replica kept serving under `auto`](bugs/stalling-replica-keeps-serving.md)
+- [`KEYS` and `DBSIZE` showed half of a transaction at a node that had just started](bugs/starting-node-divides-listing.md)
 - [A node rewrote its whole store without end](bugs/starved-manual-compaction.md)
 - [The round `starved-overload` could end without a refusal before compilation](bugs/starved-overload-refuses-no-malformed-write.md)
 - [The state of every bug known at 05be01f4, and of later finds](bugs/states.md)
@@ -586,6 +602,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`XADD` refuses an entry of exactly 1 MiB](bugs/stream-entry-at-its-limit-is-refused.md)
 - [A subscriber's patterns stall publishers](bugs/subscriber-patterns-stall-publishers.md)
 - [A script's check of a subscription made old and new replicas differ](bugs/subscription-check-in-script-split-replicas.md)
+- [A command overtook a returned transaction when its replica served again](bugs/successor-overtakes-returned-piece.md)
 - [A superseded restore or import overwrote later data](bugs/superseded-transfer-overwrites-data.md)
 - [A suspended piece made its partition refuse all writes, after a reboot with late clocks](bugs/suspended-piece-refuses-writes-after-late-clocks.md)
 - [A suspended piece waits for itself after a snapshot](bugs/suspended-piece-waits-for-itself.md)

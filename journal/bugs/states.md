@@ -209,3 +209,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A node with a disk from before the finalization listed half of a transaction | Fixed | [starting-node-divides-listing](starting-node-divides-listing.md) |
 | Reads went backwards when the second hop of a fallback route failed | Fixed; another fix had made it more frequent | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) |
 | A listing was refused during a short failover | Fixed † | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
+| A backup after a jump of the time lost tokens | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| A restore that resumed after a step ahead lost tokens | Partly †: not under cluster version 1 | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| A restored or moved horizon hid its source's jump | Fixed † | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| Regression: a restore in an open interval lowered right horizons | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| `RESOLVE` forgets after `accept-time` moves one partition back | Open; not attempted | [accept-time-back-makes-resolve-forget](accept-time-back-makes-resolve-forget.md) |
