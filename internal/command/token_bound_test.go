@@ -309,6 +309,14 @@ func TestCopiedTokenIsValidOnlyUntilItsDeadline(t *testing.T) {
 	}
 }
 
+func TestRestoredTokenSurvivesSweepsBeforeItsDeadline(t *testing.T) {
+	source, target := newDatabase(t), newDatabase(t)
+	source.runScript("ONCE t INCR a => :1")
+	target.runScript("above 1m \n advance 59m57s")
+	target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
+	target.runScript("sweep \n advance 2s \n sweep \n RESOLVE a t 3599 => *2 committed :1 \n ONCE t INCR a => :1")
+}
+
 // The target's lower end may have jumped since the start of the restore, so only its sweep drops the token.
 func TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep(t *testing.T) {
 	for _, targetScript := range []string{"advance 1h1s", "ONCE other INCR b \n advance 1h1s \n sweep \n advance 2s \n sweep"} {

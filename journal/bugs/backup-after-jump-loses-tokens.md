@@ -27,14 +27,15 @@ Cases 1, 3 and 5 change only the command-line tool, and case 4 only the rows tha
 
 ## Limits
 
-By the code, case 2 remains before cluster version 2, as it does for a slot move. Cases 3 and 4 remain for tokens that expired before the finalization, whose horizons have no last expiry.
+Case 2 remains before cluster version 2, and `TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1` is expected to fail. By the code, it remains for a slot move too.
+Cases 3 and 4 remain for tokens that expired before the finalization, whose horizons have no last expiry.
 
 ## Tests
 
 `nodesim/token_backup_jump_test.go` has cases 1 to 4, and `backup.TestRestoreLimitsHorizonToTheUpperEnd` has case 5.
 
 `TestCopiedTokenIsValidOnlyUntilItsDeadline` expected a restore of cluster version 2 to judge a token by the lower end, which is case 2. It now restores under cluster version 1 with the same assertions.
-`TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep` requires those replies after the sweep under cluster version 2.
+`TestRestoredTokenPastItsDeadlineEndsAtTheNextSweep` requires those replies after the sweep under cluster version 2, and `TestRestoredTokenSurvivesSweepsBeforeItsDeadline` those before the deadline.
 
 The new start of the retention masked two mutants of the backup's age. That age still moves the horizons, so `TestRestoreWithClocksAheadAbortsNoDroppedTokenOfClusterVersion1`
 and a new case of `TestRestoreOfSalvageAtClockThatIsAheadRepeatsNoToken` now catch them.

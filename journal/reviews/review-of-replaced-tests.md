@@ -446,3 +446,17 @@ Each of the eleven changed or repointed mutations that it ran is caught.
 | 1ab9d46e, 6dba7ee1, c1cb5475, be273cce, 1e8acf9a, 406e443a and b7527e58 | They add tests and mutations. The changed helpers keep their steps |
 
 The new tests of phpredis and ioredis send some commands once to an idle cluster, so a refusal by a starved node would fail them. The review found no other race in them.
+
+## Those corrections, and the tokens of a restore (f888c289, and aceecb10 to e855d41d)
+
+A model that did not write them found one lost case, and added a test for it. Each of the eleven new, changed or affected mutations of tokens that it ran is caught.
+
+| Change | Verdict |
+| --- | --- |
+| f888c289, `expectRemainingTime` and `readReply` | Stricter. The first repeats its `SET` only after the refusal of rule T14, and the second fails at once on any error but two refusals |
+| f888c289, `TestJobFinishesAtNextCoordinator` | Stricter. It waits a minute instead of two, unless it sees another change of the coordinator, which restarts the watchdog |
+| 28fb8646, `TestCopiedTokenIsValidOnlyUntilItsDeadline` | The earlier test was wrong for cluster version 2: it required a restore to drop a token by the lower end, which made `ONCE` run twice. Its assertions remain for version 1, and follow the sweep in version 2. But version 2 lost the case before the deadline, which `TestRestoredTokenSurvivesSweepsBeforeItsDeadline` now has, with sweeps |
+| aceecb10, "the age of a backup counts toward a retention" | As strict. A restarted retention no longer depends on that age, so the same mutant is renamed, and caught by a horizon. Its former test still runs |
+| 80c9bc08, "a slot move judges a token by the lower end", and e855d41d | As strict. They follow the edited lines, and keep their tests. The first mutant also changes a restore, which its test does not run |
+| 5328012d, `TestRestoreThatResumesAfterAJumpKeepsToken` | Stricter. The first run can no longer read a row, so the resumed one must write the token. The expected reply is the same |
+| c859c99a, the salvage with a dropped token | As strict. The case moved to the test that its mutation names, with the same steps and reply |

@@ -138,20 +138,42 @@ func (notify notifyingWriter) Write(output []byte) (int, error) {
 	return len(output), nil
 }
 
+// resumeRestoreWithSkew interrupts a restore of the cluster's own backup, and resumes it after a reboot with skew.
+func (p procedure) resumeRestoreWithSkew(skew time.Duration) {
+	m, directory, movedDirectory := p.Sites[0][0], p.saveSnapshot(), filepath.Join(p.t.TempDir(), "moved")
+	restartEmpty(p.ListMachines()...)
+	p.waitForSuccess(m.GetAdminClient().InitializeForRestore)
+	options := getBackupOptions(m)
+	// The first output ends the check of the files. The run then stores its job, and cannot read a row.
+	options.Progress = notifyingWriter(sync.OnceFunc(func() { testutil.RequireNoError(p.t, os.Rename(directory, movedDirectory)) }))
+	if _, err := backup.RestoreBackup(p.t.Context(), options, directory); !errors.Is(err, os.ErrNotExist) {
+		p.t.Fatalf("the first run returned %v; expected %v", err, os.ErrNotExist)
+	}
+	rebootWithSkew(skew, p.ListMachines()...)
+	p.restoreBackup(movedDirectory)
+}
+
 func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
-	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
-		m, directory, movedDirectory := p.Sites[0][0], p.saveSnapshot(), filepath.Join(p.t.TempDir(), "moved")
-		restartEmpty(p.ListMachines()...)
-		p.waitForSuccess(m.GetAdminClient().InitializeForRestore)
-		options := getBackupOptions(m)
-		// The first output ends the check of the files. The run then stores its job, and cannot read a row.
-		options.Progress = notifyingWriter(sync.OnceFunc(func() { testutil.RequireNoError(p.t, os.Rename(directory, movedDirectory)) }))
-		if _, err := backup.RestoreBackup(p.t.Context(), options, directory); !errors.Is(err, os.ErrNotExist) {
-			p.t.Fatalf("the first run returned %v; expected %v", err, os.ErrNotExist)
-		}
-		rebootWithSkew(skew, p.ListMachines()...)
-		p.restoreBackup(movedDirectory)
-	})
+	requireTokenSurvives(t, procedure.resumeRestoreWithSkew)
+}
+
+func TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1(t *testing.T) {
+	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
+	for name, skew := range map[string]time.Duration{"right clocks": 0, "clocks ahead": clockStep} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.bootstrapWithVersion(formats.FirstCluster)
+				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+				p.resumeRestoreWithSkew(skew)
+				p.waitForReply(p.Sites[0][0], "-2", "GET", "wallet")
+				if skew == 0 {
+					p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+					return
+				}
+				knownissue.ExpectFailure(t, func() error { return p.checkReply("-2", "-4", payment...) })
+			})
+		})
+	}
 }
 
 // listPartitionMachines returns the machine with index at each site.
