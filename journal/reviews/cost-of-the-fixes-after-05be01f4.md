@@ -26,6 +26,19 @@ With two nodes a site and `--scale 0.1 --cart-share 0.1 --keys 200000` for 20 s,
 
 So a cart takes about 0.02 floors longer, and that load about 4% more processor time. The row of granted carts was cut from the output.
 
+## From 05be01f4 to 784f160e
+
+That commit also has the last expiry of token horizons and the later fixes of the router. The first command above, three alternating runs each, in which every reply passed its check.
+
+| | 05be01f4 | 784f160e |
+| --- | --- | --- |
+| Writes, mean floors | 1.15, 1.15, 1.15 | 1.15, 1.15, 1.15 |
+| Writes, p99 floors | 1.41, 1.40, 1.40 | 1.40, 1.40, 1.40 |
+| Reads of shows, mean floors | 1.09, 1.09, 1.09 | 1.09, 1.09, 1.09 |
+| CPU seconds per 1,000 writes | 0.257, 0.244, 0.233 | 0.237, 0.260, 0.258 |
+
+The median processor time is 6% higher, and the ranges overlap. The processors waited at most 0.3 s for their host in a run.
+
 ## From 05be01f4 to b9a63067
 
 | Floors | 05be01f4 | b9a63067 |
