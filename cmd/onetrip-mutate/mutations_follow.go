@@ -3,7 +3,6 @@ package main
 const (
 	alternatingHistoryTest = "storage/statemachine.TestHistoriesOfAlternatingReplicasGiveTheRowsAtEachPosition"
 	restorePositionsTest   = "backup/changelog.TestPositionsSplitNoTransactionAndNeedCoverage"
-	independenceTest       = "backup/changelog.TestIndependentProposalsFollowNoOmittedConflict"
 	changeStreamTest       = "backup/dataserver.TestChangesEndAtAFencedSlotOrARestore"
 )
 
@@ -33,13 +32,4 @@ var followMutations = []mutation{
 	{"rule X22: a restore splits a transaction", "backup/changelog/log.go",
 		"return positions, l.excludeSplitTransactions(positions)", "return positions, nil",
 		restorePositionsTest},
-	{"rule X22: a restore has only a prefix", "backup/changelog/independent.go",
-		"err = r.addChange(change)", "_ = change",
-		"testing/nodesim.TestRestoreToATimeHasEarlierWriteAtHigherPosition"},
-	{"rule X22: a restore has a proposal that follows an omitted conflict", "backup/changelog/independent.go",
-		" && !o.hasConflict(p.Accesses)", "",
-		independenceTest},
-	{"rule X22: a restore has a piece above the prefix", "backup/changelog/independent.go",
-		" && len(p.Requirements) == 0", "",
-		independenceTest},
 }

@@ -29,8 +29,6 @@ const maxConcurrentMerges = 4
 type recovery struct {
 	log       *changelog.Log
 	positions cut.Positions
-	// independent are applied after the changes through positions.
-	independent changelog.IndependentProposals
 	// files are temporary, and indexed by the first slot of their part.
 	files [slotmap.SlotCount]*os.File
 }
@@ -87,10 +85,7 @@ func openBackup(ctx context.Context, directory string, until *time.Time, progres
 	}
 	b.recovery, b.Coverage, b.Until = r, r.log.Coverage, cmp.Or(until, &r.log.Coverage.End).UTC()
 	b.Checksum += "@" + b.Until.Format(time.RFC3339Nano) // A restore to another time must not resume this one.
-	if r.positions, err = r.log.FindPositions(b.Until); err == nil {
-		r.independent, err = r.log.FindIndependentProposals(r.positions, b.Until)
-	}
-	if err != nil {
+	if r.positions, err = r.log.FindPositions(b.Until); err != nil {
 		r.log.Close()
 	}
 	return b, err
@@ -129,9 +124,6 @@ func (b *storedBackup) applyChanges(ctx context.Context, progressOutput io.Write
 		ranges = append(ranges, listed.SlotRange)
 	}
 	replay, err := b.recovery.log.PrepareReplay(ctx, b.recovery.positions, ranges, spillFile, progressOutput)
-	if err == nil {
-		err = replay.AddProposals(b.recovery.independent)
-	}
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 )
 
 // printComparison orders each survivor and the backup in EarlierDirectory by their positions. Their times do not
@@ -21,10 +20,7 @@ func (s *salvage) printComparison(ctx context.Context, output io.Writer) error {
 	}
 	positions := earlier.Cut.Positions
 	if earlier.recovery != nil {
-		positions = maps.Clone(earlier.recovery.positions)
-		for id, proposals := range earlier.recovery.independent {
-			positions[id] = proposals[len(proposals)-1].Position
-		}
+		positions = earlier.recovery.positions
 	}
 	for _, survivor := range s.Survivors {
 		position, isInBackup := positions[survivor.Partition]

@@ -125,7 +125,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: `EXISTS` before `SUNION` is refused | Fixed | [exists-before-sunion-is-refused](exists-before-sunion-is-refused.md) |
 | Regression: chained reads and writes are slow | Fixed | [chained-reads-are-refused](chained-reads-are-refused.md) |
 | rq fails a job with about 75 dependents | Open | [rq-restarts-enqueueing-dependents](rq-restarts-enqueueing-dependents.md) |
-| `restore --until` has a later write | Partly †: under cluster version 1 it can lack an earlier one instead | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
+| `restore --until` has a later write | Partly: it can lack an earlier one instead. A fix of that was undone, since one wrong clock then left gaps | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
 | The queue of log lines loses audit records | Fixed | [log-queue-loses-audit-records](log-queue-loses-audit-records.md) |
 | A suspended piece refuses all writes after a reboot with late clocks | Fixed | [suspended-piece-refuses-writes-after-late-clocks](suspended-piece-refuses-writes-after-late-clocks.md) |
 | Regression: the first upgraded node makes others refuse reads | Open | [first-upgraded-node-refuses-reads](first-upgraded-node-refuses-reads.md) |

@@ -27,15 +27,15 @@ It dates a write no earlier than its origin's wall clock read when it issued tha
 
 **Cost.** One median for each checkpoint while a backup follows. No format changes.
 
-## An earlier write at a higher position
+## What remains
 
 **Symptom.** Under a scheme with early votes, a site whose protocol clock is behind by more than another site's write takes can give a later write B a lower position than an answered write A. The two share no key.
-A restore was a prefix of the positions, so for a time between them it had neither.
+A restore is a prefix of the positions, so for a time between them it has neither.
 
 No restore from the rows, positions and times alone can be right. In one run A is a `SET` that was answered before `--until`, so the restore must have only A.
 In another, A is a script that is answered later, and copies the value that B wrote. Both runs give the same changes. There a restore with only A has a value that no write of it produced.
 
-**Fix.** While a backup follows a partition with early votes, each replica records every proposal's *access set*: its declared keys and its slots. Batches of version 3 have them.
+**Attempt, cc19736e, which was undone.** While a backup follows a partition with early votes, each replica records every proposal's *access set*: its declared keys and its slots. Batches of version 3 have them.
 The restore takes the same prefix as before, and then adds the proposals of rule X22 that conflict with no omitted write.
 
 | Property | Reason |
@@ -61,11 +61,8 @@ Under early votes, two writes that share no key are now ordered by their times w
 **Check.** Two seeds of the mixed load ran under `leaderless`, with 400 ms more on the links to one site. Each of 12 restores added 2 to 24 proposals, and passed the check of backups.
 They also passed without the additions, so that run shows only that those do no harm. It is not among the tests.
 
-## What remains
+**Why it was undone.** A model that tested it on real processes found over 25 right restores under right clocks. But with one node whose clock started 100 to 400 ms ahead, a sequential client's restored keys ended in 97, 99 and 101.
+That node's writes are dated after their replies, and the additions trusted those dates. The prefix lacks the last writes in that case too, but is a state that existed, and a margin on `--until` avoids its error. So the new bug was worse.
+A later attempt should first bound an origin's dates by the delay to its own nearest majority.
 
-Under cluster version 1 the restore still lacks A, since a follower of that release cannot read access sets. `TestRestoreToATimeHasEarlierWriteAtHigherPositionUnderClusterVersion1` is an expected failure.
-A replica records them from its first checkpoint after the lease, the finalization or the scheme's epoch is in its status. The proposals that it executed before are restored as a prefix.
-
-**Tests.** Those of `nodesim/restore_time_test.go` and `changelog/independent_test.go`, and `TestHistoryHasOneAccessSetForEachProposalUnderEarlyVotes`.
-
-53266ed3 made `TestBackupsUnderMixedLoadKeepTheirPromises` accept an error of up to a second as a known issue, in every seed. That would have hidden new errors, and is undone.
+**Tests.** Those of `nodesim/restore_time_test.go`. `TestRestoreToATimeHasEarlierWriteAtHigherPosition` is an expected failure.

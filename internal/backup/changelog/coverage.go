@@ -33,14 +33,12 @@ func FormatTime(instant time.Time) string {
 
 // timeline is the extent of one partition's batches.
 //
-// The *effective time* of a proposal is the highest of its own Time, those of the earlier proposals, and the prefixEndTime before its
+// The *effective time* of a proposal is the highest of its own Time, those of the earlier proposals, and the endTime before its
 // batch. So the proposals up to any time are a prefix, although a new epoch or another replica's clock can lower Time.
 type timeline struct {
 	position order.Position
-	// No proposal of a later batch belongs to a restore to a time below endTime. Both are zero before the first batch.
+	// No proposal of a later batch has an effective time below endTime. Both are zero before the first batch.
 	startTime, endTime order.Timestamp
-	// No proposal of a later batch has an effective time below prefixEndTime, which is at least endTime.
-	prefixEndTime order.Timestamp
 }
 
 type timelines map[slotmap.PartitionID]*timeline
@@ -67,15 +65,10 @@ func (t timelines) addBatch(batch *changestream.Batch) error {
 	if line.startTime == 0 {
 		line.startTime = batch.AfterTime
 	}
-	highestTime := batch.ThroughTime
+	line.position, line.endTime = batch.Through, max(line.endTime, batch.ThroughTime)
 	for index := range batch.Proposals {
-		highestTime = max(highestTime, batch.Proposals[index].Time)
+		line.endTime = max(line.endTime, batch.Proposals[index].Time)
 	}
-	line.position, line.prefixEndTime = batch.Through, max(line.prefixEndTime, highestTime)
-	if batch.HasAccessSets() { // The next batch can have an independent proposal with a lower Time.
-		highestTime = batch.ThroughTime
-	}
-	line.endTime = max(line.endTime, highestTime)
 	return nil
 }
 

@@ -24,8 +24,8 @@ import (
 type frameSummary struct {
 	offset int64
 	after  order.Position
-	// endTime and prefixEndTime are those of the partition's timeline after the batch.
-	endTime, prefixEndTime order.Timestamp
+	// endTime is that of the partition's timeline after the batch.
+	endTime order.Timestamp
 	// requirements has the highest of each partition.
 	requirements []changestream.Requirement
 }
@@ -101,8 +101,7 @@ func (l *Log) indexFrames(ctx context.Context, bar *progress.Bar) error {
 		if err != nil {
 			return fmt.Errorf("at byte %d: %w", offset, err)
 		}
-		line := lines[batch.Partition]
-		l.frames[batch.Partition] = append(l.frames[batch.Partition], frameSummary{offset, batch.After, line.endTime, line.prefixEndTime, mergeRequirements(batch)})
+		l.frames[batch.Partition] = append(l.frames[batch.Partition], frameSummary{offset, batch.After, lines[batch.Partition].endTime, mergeRequirements(batch)})
 		bar.AddDone(nextOffset>>10 - offset>>10)
 		offset = nextOffset
 	}
@@ -144,7 +143,7 @@ func (l *Log) FindPositions(until time.Time) (cut.Positions, error) {
 	}
 	limit, positions := order.Timestamp(until.UnixNano()), cut.Positions{}
 	for id, frames := range l.frames {
-		frame := frames[slices.IndexFunc(frames, func(frame frameSummary) bool { return frame.prefixEndTime > limit })]
+		frame := frames[slices.IndexFunc(frames, func(frame frameSummary) bool { return frame.endTime > limit })]
 		end, err := l.findPrefixEnd(frame, func(p changestream.Proposal) bool { return p.Time > limit })
 		if err != nil {
 			return nil, err

@@ -20,10 +20,9 @@ import (
 )
 
 const (
-	// A batch has the lowest version that holds it. A KeptTailLength needs tailVersion, and an AccessSet needs accessVersion.
-	// Both need cluster version 2.
-	firstVersion, tailVersion, accessVersion = 1, 2, 3
-	lengthBytes                              = 4
+	// A batch has tailVersion only if a change has a KeptTailLength, which needs cluster version 2.
+	firstVersion, tailVersion = 1, 2
+	lengthBytes               = 4
 	// MaxBatchBytes exceeds the encoding of a replica's whole history.
 	MaxBatchBytes = 512 << 20
 )
@@ -41,8 +40,6 @@ type Proposal struct {
 	Time         order.Timestamp
 	Requirements []Requirement
 	Changes      []changehistory.RowChange
-	// Accesses is nil unless it was recorded, for a scheme with early votes.
-	Accesses *changehistory.AccessSet
 }
 
 // Batch has every proposal of one partition in a Range that has changed a row, in position order.
@@ -54,15 +51,7 @@ type Batch struct {
 	Proposals               []Proposal
 }
 
-// HasAccessSets reports whether a proposal of b has Accesses.
-func (b *Batch) HasAccessSets() bool {
-	return slices.ContainsFunc(b.Proposals, func(p Proposal) bool { return p.Accesses != nil })
-}
-
 func (b *Batch) selectVersion() uint8 {
-	if b.HasAccessSets() {
-		return accessVersion
-	}
 	for _, proposal := range b.Proposals {
 		if slices.ContainsFunc(proposal.Changes, func(change changehistory.RowChange) bool { return change.KeptTailLength > 0 }) {
 			return tailVersion
@@ -94,16 +83,14 @@ func (b *Batch) serializeFields(c *codec.Coder) {
 			serializePosition(&required.Position, p.Position.Timestamp)
 		})
 		codec.Slice(c, &p.Changes, changehistory.SerializeRowChange)
-		if previous = p; version >= accessVersion {
-			changehistory.SerializeAccessSet(c, &p.Accesses)
-		}
+		previous = p
 	})
 }
 
 // DecodeBatch returns a batch whose rows refer to encoded.
 func DecodeBatch(encoded []byte) (*Batch, error) {
-	if len(encoded) > 0 && (encoded[0] < firstVersion || encoded[0] > accessVersion) {
-		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads versions %d to %d", diskfile.ErrVersion, encoded[0], firstVersion, accessVersion)
+	if len(encoded) > 0 && encoded[0] != firstVersion && encoded[0] != tailVersion {
+		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads versions %d to %d", diskfile.ErrVersion, encoded[0], firstVersion, tailVersion)
 	}
 	b, decoder := new(Batch), codec.NewDecoder(encoded)
 	b.serializeFields(decoder)

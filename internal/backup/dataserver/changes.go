@@ -19,7 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/platform/timer"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -48,9 +47,6 @@ func (s *Server) readHistoryClock(configuration *replica.Configuration) changehi
 	reading := changehistory.ClockReading{Protocol: protocolTime, Unix: unixTime, MinLag: lags.Median, MaxLag: lags.Median}
 	if configuration == nil {
 		return reading
-	}
-	if configuration.Scheme.EarlyVotes && version.GetActive() >= 2 {
-		reading.EarlyVoteEpoch = configuration.Epoch
 	}
 	var clientLags [knowledge.MaxSites]time.Duration
 	for site, role := range configuration.Scheme.Roles {
@@ -139,12 +135,8 @@ func checkFollowedSlots(followed slotmap.Table, ownership *slotmap.Ownership) er
 // groupChanges replaces exchange rows by their requirements, and omits the other rows that no restore needs.
 func groupChanges(changes []changehistory.Change) (proposals []changestream.Proposal) {
 	rows := make([]changehistory.RowChange, 0, len(changes))
-	var accesses *changehistory.AccessSet // of the proposal of change
 	for index := range changes {
 		change := &changes[index]
-		if change.Accesses != nil || index > 0 && changes[index-1].Position != change.Position {
-			accesses = change.Accesses
-		}
 		if change.StorageKey[0] == rowformat.RowMarker || rowformat.IsInternalToken(change.StorageKey) && !change.IsNotificationSetting() {
 			continue
 		}
@@ -152,7 +144,7 @@ func groupChanges(changes []changehistory.Change) (proposals []changestream.Prop
 			proposals = append(proposals, changestream.Proposal{Position: change.Position, Time: change.Time})
 		}
 		proposal := &proposals[len(proposals)-1]
-		if proposal.Accesses = accesses; change.StorageKey[0] != rowformat.RowExchange {
+		if change.StorageKey[0] != rowformat.RowExchange {
 			rows = append(rows, change.RowChange)
 			proposal.Changes = rows[len(rows)-len(proposal.Changes)-1:]
 			continue

@@ -72,15 +72,12 @@ type Change struct {
 	RowChange
 	Position order.Position
 	Time     order.Timestamp
-	// Accesses is nil, except in one change of a proposal for which History.NeedsAccessSet held.
-	Accesses *AccessSet
 }
 
 func serializeChange(c *codec.Coder, change *Change, base order.Timestamp) {
 	codec.Unsigned(c, &change.Position.Epoch)
 	codec.Signed(c, &change.Position.Timestamp, base)
 	SerializeRowChange(c, &change.RowChange)
-	SerializeAccessSet(c, &change.Accesses)
 }
 
 // ClockReading is the protocol clock and the Unix time at one instant. Unix is zero while the node cannot tell the time.
@@ -90,8 +87,6 @@ type ClockReading struct {
 	// before its request. MinLag and MaxLag bound its results.
 	GetLag         func(order.Timestamp) time.Duration
 	MinLag, MaxLag time.Duration
-	// EarlyVoteEpoch is the latest epoch if its scheme has early votes and a reader can decode an AccessSet, and otherwise zero.
-	EarlyVoteEpoch order.Epoch
 }
 
 // dateProposal returns the Unix time of the proposal with timestamp.
@@ -130,12 +125,10 @@ func (b *block) countBytes() int {
 	return overheadBytes + len(b.encoded)
 }
 
-// History is safe for concurrent use, but calls of AddCheckpoint, NeedsAccessSet and Clear must not overlap. The zero value has no lease.
+// History is safe for concurrent use, but calls of AddCheckpoint and Clear must not overlap. The zero value has no lease.
 type History struct {
 	isLeased    atomic.Bool
 	spareBuffer []byte // owned by AddCheckpoint
-	// earlyVoteEpoch is the highest of the readings. AddCheckpoint owns it.
-	earlyVoteEpoch order.Epoch
 
 	mutex   sync.Mutex
 	options Options
@@ -182,11 +175,6 @@ func (h *History) removeLeaseLocked(id uint64) {
 // IsLeased reports whether AddCheckpoint must be called.
 func (h *History) IsLeased() bool { return h.isLeased.Load() }
 
-// NeedsAccessSet reports whether a change of the proposal at position should have Accesses.
-func (h *History) NeedsAccessSet(position order.Position) bool {
-	return position.Epoch <= h.earlyVoteEpoch && h.IsLeased()
-}
-
 // Clear drops all changes. It must be called when the replica skips proposals.
 func (h *History) Clear() {
 	h.mutex.Lock()
@@ -201,7 +189,6 @@ func (h *History) AddCheckpoint(previous, checkpoint, complete order.Position, v
 	options := h.options
 	h.mutex.Unlock()
 	added, encoder := &block{checkpoint: checkpoint, complete: complete, clock: options.ReadClock(), addedAt: time.Now()}, codec.NewEncoder(h.spareBuffer[:0])
-	h.earlyVoteEpoch = max(h.earlyVoteEpoch, added.clock.EarlyVoteEpoch)
 	visitChanges(func(change *Change) {
 		serializeChange(encoder, change, added.clock.Protocol)
 		added.changeCount++

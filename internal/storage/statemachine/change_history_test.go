@@ -4,13 +4,11 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
@@ -74,35 +72,6 @@ func TestHistoriesOfAlternatingReplicasGiveTheRowsAtEachPosition(t *testing.T) {
 			maps.DeleteFunc(expected, func(key string, _ []byte) bool { return key[0] == rowformat.IndexPrefix })
 			if !maps.EqualFunc(actual, expected, slices.Equal) {
 				t.Fatalf("seed %d: the changes through %v give %d rows that differ from the expected %d", seed, p.position, len(actual), len(expected))
-			}
-		}
-	}
-}
-
-func TestHistoryHasOneAccessSetForEachProposalUnderEarlyVotes(t *testing.T) {
-	t.Parallel()
-	for earlyVoteEpoch := range order.Epoch(2) {
-		random := rand.New(rand.NewPCG(1, 0))
-		proposals := generateProposals(t, random, 1000)
-		m, _ := openMachine(t, disktest.New(1), largeLimits)
-		newDriver(t, m).history.SetLease(1, time.Hour, changehistory.Options{MaxBytes: 1 << 30, ReadClock: func() changehistory.ClockReading {
-			return changehistory.ClockReading{Protocol: 2e18, Unix: 2e18, EarlyVoteEpoch: earlyVoteEpoch}
-		}})
-		m.Checkpoint(order.Position{Epoch: 1}, nil)
-		executeWithSuspensions(random, m, proposals)
-		_, changes, err := m.history.ReadChanges(order.Position{}, 1<<30)
-		if testutil.RequireNoError(t, err); len(changes) == 0 || len(m.history.accessSets) > 0 {
-			t.Fatalf("the history has %d changes, and %d access sets remain", len(changes), len(m.history.accessSets))
-		}
-		for _, p := range proposals {
-			var expected *changehistory.AccessSet
-			if earlyVoteEpoch > 0 {
-				expected = &changehistory.AccessSet{Keys: p.Keys, Slots: command.ListSlots(p.Payload)}
-			}
-			for ; len(changes) > 0 && changes[0].Position == p.position; changes, expected = changes[1:], nil {
-				if !reflect.DeepEqual(changes[0].Accesses, expected) {
-					t.Fatalf("a change at %v has the accesses %v, expected %v", p.position, changes[0].Accesses, expected)
-				}
 			}
 		}
 	}

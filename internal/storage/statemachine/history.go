@@ -2,10 +2,7 @@ package statemachine
 
 import (
 	"bytes"
-	"maps"
-	"slices"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
@@ -16,8 +13,6 @@ type historyRecorder struct {
 	changehistory.History
 	// lateExecutions start with the first suspended proposal that was executed since the last checkpoint.
 	lateExecutions []lateExecution
-	// accessSets are those of the executed proposals whose changes no checkpoint has recorded.
-	accessSets map[order.Position]*changehistory.AccessSet
 }
 
 // lateExecution is the position of a proposal whose journal entries, from firstEntry on, are just above the last checkpoint.
@@ -33,22 +28,10 @@ func (m *Machine) addLateExecution(position order.Position) {
 	m.history.lateExecutions = append(m.history.lateExecutions, lateExecution{len(m.overlay.journal.entries), position})
 }
 
-// recordAccessSet does not retain keys.
-func (m *Machine) recordAccessSet(position order.Position, keys []order.KeyHash, payload []byte) {
-	if !m.history.NeedsAccessSet(position) {
-		return
-	}
-	if m.history.accessSets == nil {
-		m.history.accessSets = map[order.Position]*changehistory.AccessSet{}
-	}
-	m.history.accessSets[position] = &changehistory.AccessSet{Keys: slices.Clone(keys), Slots: slices.Clone(command.ListSlots(payload))}
-}
-
 // recordHistory precedes the move of the journal's changes to a checkpoint at position.
 func (m *Machine) recordHistory(position order.Position) {
 	lateExecutions := m.history.lateExecutions
 	if m.history.lateExecutions = nil; !m.history.IsLeased() {
-		m.history.accessSets = nil
 		return
 	}
 	recordsPatches := clusterversion.GetActive() >= 2 // The history is local, and a follower of release 05be01f4 cannot read them.
@@ -74,13 +57,9 @@ func (m *Machine) recordHistory(position order.Position) {
 			if recorded.KeptTailLength = 0; recordsPatches {
 				m.reduceToPatch(&recorded.RowChange, entry.number)
 			}
-			if recorded.Accesses = m.history.accessSets[recorded.Position]; recorded.Accesses != nil {
-				delete(m.history.accessSets, recorded.Position)
-			}
 			visit(&recorded)
 		}
 	})
-	maps.DeleteFunc(m.history.accessSets, func(executed order.Position, _ *changehistory.AccessSet) bool { return !position.IsBefore(executed) })
 }
 
 // trimLargeValue returns the large value of a change without the bytes that the previous version of its row has,

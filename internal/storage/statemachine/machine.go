@@ -153,7 +153,6 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 // If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
 	m.feed.StartExecution(position)
-	m.recordAccessSet(position, keys, payload)
 	reply, undeclared, err := command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
 	if err != nil {
 		m.stopOnExecutionError(position, err)

@@ -12,7 +12,6 @@ import (
 // ExecutePiece is Execute for a piece of a transaction across partitions.
 func (m *Machine) ExecutePiece(position order.Position, keys []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) order.PieceResult {
 	m.feed.StartExecution(position)
-	m.recordAccessSet(position, keys, payload)
 	result, err := command.ExecutePiece(m.beginExecution(position), position, keys, payload, inputs, needsReply)
 	if err != nil {
 		m.stopOnExecutionError(position, err)

@@ -93,19 +93,15 @@ func TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric(t *testing.T) {
 	}
 }
 
-// bootstrapWithLaggingOrigin selects a scheme without offsets, and moves the protocol clock of site 0 back by 200 ms.
-func (p procedure) bootstrapWithLaggingOrigin(clusterVersion formats.Cluster) {
-	p.scenario.Scheme = "leaderless"
-	p.bootstrapWithVersion(clusterVersion)
-	for _, key := range storedKeys {
-		p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
-	}
-	p.delayLinks(func(_, to int) bool { return to == 0 })
-}
-
+// runWithLaggingOrigin runs body under a scheme without offsets, while the protocol clock of site 0 is 200 ms behind.
 func runWithLaggingOrigin(t *testing.T, body func(*testing.T, procedure)) {
 	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		p.bootstrapWithLaggingOrigin(formats.MaxCluster)
+		p.scenario.Scheme = "leaderless"
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+		for _, key := range storedKeys {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
+		}
+		p.delayLinks(func(_, to int) bool { return to == 0 })
 		body(t, p)
 	})
 }
@@ -119,14 +115,6 @@ func TestRestoreToATimeLacksLaterWriteOfLaggingOrigin(t *testing.T) {
 // The later write has the lower position, so no prefix has only the earlier one.
 func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
 	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
-		testutil.RequireNoError(t, p.checkRestoreBetweenWrites(1, datingMargin))
-	})
-}
-
-// A follower of cluster version 1 cannot read the access sets.
-func TestRestoreToATimeHasEarlierWriteAtHigherPositionUnderClusterVersion1(t *testing.T) {
-	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		p.bootstrapWithLaggingOrigin(formats.FirstCluster)
 		knownissue.ExpectFailure(t, func() error { return p.checkRestoreBetweenWrites(1, datingMargin) })
 	})
 }
