@@ -335,6 +335,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Writes took over a second when two sites were cut off](bugs/failover-from-two-silent-sites-takes-a-second.md)
 - [A failover on long links fails commands at other sites](bugs/failover-on-long-links-fails-commands.md)
 - [Three failures during a planned switch refused commands elsewhere](bugs/failure-during-switch-refuses-commands.md)
+- [A short pause at the fallback site stalled transactions until they were refused](bugs/fallback-pause-stalls-transactions.md)
 - [A coordinator that restarted during a cut kept the fallback scheme](bugs/fallback-stays-after-restart-with-cut-link.md)
 - [The cause of a failed start was not a log record](bugs/fatal-error-is-not-a-log-record.md)
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
@@ -659,6 +660,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The wider margin of rule 7 refuses retries on long, lossy links](bugs/wider-margin-refuses-retries.md)
 - [A write behind a long chain of reads is refused on long links](bugs/write-behind-long-chain-is-refused.md)
 - [A burst of writes restarts a snapshot transfer](bugs/write-burst-restarts-transfer.md)
+- [Writes in transit overtook a returned write, which was then refused](bugs/write-in-transit-overtakes-returned-write.md)
 - [A restore to a time had a write that was sent after that time](bugs/write-is-dated-before-its-request.md)
 - [Writes overtook the steps that copy a collection's pages](bugs/writes-overtake-copied-pages.md)
 - [One wrong clock made a restore lose all later writes](bugs/wrong-clock-dates-followed-changes.md)
