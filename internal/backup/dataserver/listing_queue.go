@@ -33,6 +33,8 @@ type listingQueue struct {
 	mutex       sync.Mutex
 	waiting     []queuedListing
 	workerCount int
+	// failureStart is the time of the first attempt of those that have failed since the last result, or zero.
+	failureStart time.Time
 }
 
 // SubmitListing answers an operation for which ListsAllSlots holds. It never blocks, and calls done once, by the operation's deadline.
@@ -64,11 +66,24 @@ func (s *Server) enqueueListing(listing queuedListing) {
 // finishListingAttempt sends reply, unless it is router.ReplyNoQuorum and there is time for another cut. No replica
 // serves during some changes of the live sites, and the router also waits for one until MinExecutionTime before the deadline.
 func (s *Server) finishListingAttempt(listing queuedListing, reply []byte) {
-	if bytes.Equal(reply, router.ReplyNoQuorum.Data) && time.Until(listing.operation.Deadline) > router.MinExecutionTime+listingRetryInterval {
+	if s.listings.recordAttempt(bytes.Equal(reply, router.ReplyNoQuorum.Data)) && time.Until(listing.operation.Deadline) > router.MinExecutionTime+listingRetryInterval {
 		time.AfterFunc(listingRetryInterval, func() { s.enqueueListing(listing) })
 	} else {
 		listing.sendReply(reply)
 	}
+}
+
+// recordAttempt reports whether hasFailed holds, and the failures began within the time for which one listing is repeated.
+// During a longer outage no listing is repeated, since the later writes of its connection wait for it.
+func (q *listingQueue) recordAttempt(hasFailed bool) (isRecentFailure bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !hasFailed {
+		q.failureStart = time.Time{}
+	} else if q.failureStart.IsZero() {
+		q.failureStart = time.Now()
+	}
+	return hasFailed && time.Since(q.failureStart) < router.RequestTimeout-router.MinExecutionTime
 }
 
 // takeBatch ends the calling worker if it returns no listing.

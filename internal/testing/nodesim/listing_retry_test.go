@@ -3,9 +3,13 @@
 package nodesim
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // startReads starts a DBSIZE and a GET of partition 1 at m. The GET shows that the partition answers within the deadline.
@@ -53,5 +57,48 @@ func TestListingTakesAnotherCutAfterTheLossOfASnapshot(t *testing.T) {
 			running.Wait()
 			p.Sites[0][1].Start()
 		}
+	})
+}
+
+// runDuringPartitionOutage calls body with a node of the only site whose replica of partition 1 runs.
+func runDuringPartitionOutage(t *testing.T, body func(t *testing.T, p procedure, m *Machine)) {
+	runOnEquidistantSites(t, 40*time.Millisecond, func(t *testing.T, p procedure) {
+		p.waitForReply(p.Sites[0][0], "OK", "MSET", "{a}", "cart", "{b}", "cart")
+		time.Sleep(settlingDuration)
+		p.Sites[1][1].Kill()
+		p.Sites[2][1].Kill()
+		time.Sleep(settlingDuration)
+		body(t, p, p.Sites[0][0])
+	})
+}
+
+// checkWriteBehindListing requires that a write of partition 0 is answered promptly behind a DBSIZE on its connection.
+func (p procedure) checkWriteBehindListing(m *Machine) error {
+	const maxDuration = 500 * time.Millisecond
+	client := p.newNodeClient(m, 1)
+	defer func() { _ = client.Close() }()
+	ctx, pipeline, start := p.t.Context(), client.Pipeline(), time.Now()
+	pipeline.DBSize(ctx)
+	write := pipeline.Incr(ctx, "{b}count")
+	_, _ = pipeline.Exec(ctx) // The listing is refused.
+	if duration := time.Since(start); write.Err() != nil || duration > maxDuration {
+		return fmt.Errorf("%v took %v; expected a result within %v", write, duration, maxDuration)
+	}
+	return nil
+}
+
+func TestListingDelaysNoWriteDuringALongOutage(t *testing.T) {
+	runDuringPartitionOutage(t, func(t *testing.T, p procedure, m *Machine) {
+		p.runCommand(m, "DBSIZE")
+		for range 3 {
+			time.Sleep(500 * time.Millisecond)
+			testutil.RequireNoError(t, p.checkWriteBehindListing(m))
+		}
+	})
+}
+
+func TestFirstListingOfAnOutageDelaysNoWrite(t *testing.T) {
+	runDuringPartitionOutage(t, func(t *testing.T, p procedure, m *Machine) {
+		knownissue.ExpectFailure(t, func() error { return p.checkWriteBehindListing(m) })
 	})
 }
