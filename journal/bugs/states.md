@@ -214,10 +214,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A restored or moved horizon hid its source's jump | Fixed † | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | Regression: a restore in an open interval lowered right horizons | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | `RESOLVE` forgets after `accept-time` moves one partition back | Open; not attempted | [accept-time-back-makes-resolve-forget](accept-time-back-makes-resolve-forget.md) |
-<<<<<<< HEAD
 | A short pause at the fallback site stalls transactions until they are refused | Open; not attempted | [fallback-pause-stalls-transactions](fallback-pause-stalls-transactions.md) |
 | Writes in transit overtake a returned write, which is then refused | Open; not attempted | [write-in-transit-overtakes-returned-write](write-in-transit-overtakes-returned-write.md) |
-=======
 | Regression: a polled listing stalled writes during a partition's outage | Partly: not in the first 2 s; the fix stays, since the old bug was more common | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
->>>>>>> b706c398 (Repeat the cut of a listing only at the start of an outage)
 | A node with a disk from before the finalization lets a restricted user abort another's write | Open; not attempted | [rolled-back-node-applies-version-1](rolled-back-node-applies-version-1.md) |
