@@ -339,6 +339,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A coordinator that restarted during a cut kept the fallback scheme](bugs/fallback-stays-after-restart-with-cut-link.md)
 - [The cause of a failed start was not a log record](bugs/fatal-error-is-not-a-log-record.md)
 - [The simulator had no fault during the founding](bugs/faults-during-founding.md)
+- [`upgrade finalize` succeeds while a node still has cluster version 1](bugs/finalization-succeeds-without-a-node.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
 - [The first upgraded node makes other nodes refuse pipelined MGETs](bugs/first-upgraded-node-refuses-reads.md)
 - [A followed backup covers no time while one partition's clocks are far ahead](bugs/follower-covers-no-time-under-wrong-clocks.md)
@@ -529,6 +530,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A replica that served again returned a request without end](bugs/returned-request-loops.md)
 - [A stale read was refused behind a returned write](bugs/returned-write-refuses-stale-read.md)
 - [A returning site retires a replica that has recovered](bugs/returning-site-retires-recovered-replicas.md)
+- [A node whose disk is from before `upgrade finalize` lets a restricted user abort another user's write](bugs/rolled-back-node-applies-version-1.md)
 - [rq's transactions exceed the limits](bugs/rq-exceeds-transaction-limits.md)
 - [rq fails a successful job that has about 75 dependents or more](bugs/rq-restarts-enqueueing-dependents.md)
 - [`safe-to-stop` approved a needed voter](bugs/safe-to-stop-approves-needed-voter.md)

@@ -218,3 +218,4 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Writes in transit overtake a returned write, which is then refused | Open; not attempted | [write-in-transit-overtakes-returned-write](write-in-transit-overtakes-returned-write.md) |
 | Regression: a polled listing stalled writes during a partition's outage | Partly: not in the first 2 s; the fix stays, since the old bug was more common | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
 | A node with a disk from before the finalization lets a restricted user abort another's write | Open; not attempted | [rolled-back-node-applies-version-1](rolled-back-node-applies-version-1.md) |
+| `upgrade finalize` succeeds while a node has cluster version 1 | Open; a fix made its errors ambiguous | [finalization-succeeds-without-a-node](finalization-succeeds-without-a-node.md) |
