@@ -274,6 +274,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A `CHECK` of a key that is a suffix of the written key is refused](bugs/check-of-a-suffix-key-is-refused.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
+- [With an asymmetric link, one wrong clock misdated writes](bugs/clock-skew-enters-protocol-lag.md)
 - [A waiter that has closed still pops](bugs/closed-waiter-pops-member.md)
 - [Cluster clients kept using a dead node](bugs/cluster-client-keeps-dead-node.md)
 - [Cluster clients stay with a silent node](bugs/cluster-client-keeps-silent-node.md)
@@ -314,6 +315,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Five documented recipes went wrong](bugs/documented-recipes-go-wrong.md)
 - [A drain, `QUIT` or a protocol error discarded the replies of executed writes](bugs/drain-discards-replies.md)
 - [No binary could finish a restore that 05be01f4 had tried to resume](bugs/earlier-binary-breaks-restore.md)
+- [Around a change of scheme, the earlier epoch's writes were dated by the new scheme](bugs/earlier-epoch-is-dated-by-latest-scheme.md)
 - [A node that restarts with an earlier file dials an old peer address](bugs/earlier-file-overrides-peer-address.md)
 - [An ended counter returned while the sites disagreed on the time](bugs/elapsed-counter-is-recreated.md)
 - [An overdue counter took a later hold's refund with it](bugs/elapsed-counter-loses-later-refund.md)
@@ -342,6 +344,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [`upgrade finalize` succeeds while a node still has cluster version 1](bugs/finalization-succeeds-without-a-node.md)
 - [The first commands of a TLS connection failed at once](bugs/first-tls-commands-fail.md)
 - [The first upgraded node makes other nodes refuse pipelined MGETs](bugs/first-upgraded-node-refuses-reads.md)
+- [One wrong clock at the followed site shifted a partition's times](bugs/follower-corrects-clock-skew-twice.md)
 - [A followed backup covers no time while one partition's clocks are far ahead](bugs/follower-covers-no-time-under-wrong-clocks.md)
 - [`backup --follow` waited indefinitely for nodes that were gone](bugs/follower-keeps-outdated-addresses.md)
 - [`backup --follow` needed a majority of the nodes](bugs/follower-needs-majority-of-nodes.md)

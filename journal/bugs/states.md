@@ -219,3 +219,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Regression: a polled listing stalled writes during a partition's outage | Partly: not in the first 2 s; the fix stays, since the old bug was more common | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
 | A node with a disk from before the finalization lets a restricted user abort another's write | Open; not attempted | [rolled-back-node-applies-version-1](rolled-back-node-applies-version-1.md) |
 | `upgrade finalize` succeeds while a node has cluster version 1 | Open; a fix made its errors ambiguous | [finalization-succeeds-without-a-node](finalization-succeeds-without-a-node.md) |
+| A follower corrects one node's clock twice | Open; not attempted | [follower-corrects-clock-skew-twice](follower-corrects-clock-skew-twice.md) |
+| An earlier epoch is dated by the latest scheme | Open; not attempted | [earlier-epoch-is-dated-by-latest-scheme](earlier-epoch-is-dated-by-latest-scheme.md) |
+| A wrong clock enters the measured protocol lag | Open; not attempted | [clock-skew-enters-protocol-lag](clock-skew-enters-protocol-lag.md) |
+| Regression: a restore had gaps under one wrong clock | Fixed by undoing its cause | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
