@@ -29,6 +29,30 @@ Cases 1, 3 and 5 change only the command-line tool, and case 4 only the rows tha
 
 Case 2 remains before cluster version 2, and `TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1` is expected to fail. By the code, it remains for a slot move too.
 Cases 3 and 4 remain for tokens that expired before the finalization, whose horizons have no last expiry.
+Two more cases are open under cluster version 2. A model that tested this fix found both, and both are older than it.
+
+### A resumed restore at a standby
+
+**Symptom.** The destination has run for one `token_retention`. A restore is interrupted, the clocks step 2 h ahead, `accept-time` runs, and the restore resumes.
+At an age of 20 s, `RESOLVE` replied `aborted` for 64 of 100 restored writes, and 64 of 100 repeated `ONCE` ran twice.
+A reboot 2 h ahead does the same to tokens that outlast the destination's retention, if the restore resumes over one such retention later: 100 of 100 ran twice.
+
+**Cause.** `buildTokenRebase` dates the tokens by the first run's `StartTime`, a Unix time. `executeWriteRows` subtracts the accepted offset, so the remaining tokens are 2 h old in cluster time.
+The token clock does not lag, since the lower end has not jumped, and the sweep drops them. After the reboot, the token clock follows the jump because no stored token limits it.
+
+**No fix was attempted.** The one to try is to date the remaining tokens and horizons by the start of each run. It must first be checked that no step of a resumed restore needs the rows of the first run to be equal.
+
+`TestResumedRestoreKeepsTokenAfterAcceptTimeAtAStandby` is expected to fail. The variant with the reboot has no test.
+
+### A restore at a node with a late clock
+
+**Symptom.** Case 3, restored at a node whose clock is 40 s late and which has one link cut, as in case 5. `RESOLVE` replied `aborted` for 100 of 100 restored writes, and `forgotten` at their source.
+
+**Cause.** `NewTokenRestart` takes the lower end of that node's open interval as `jumpTime`. `RebaseRow` raises a horizon only to 30 s before it, which precedes the writes. The source's jump can be as late as the upper end.
+
+**No fix was attempted.** The one to try is the upper end as `jumpTime`, as in `limitHorizon`. Its cost would be more replies of `forgotten` after a restore at a node whose upper end is ahead.
+
+`TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock` is expected to fail.
 
 ## Tests
 

@@ -210,8 +210,8 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | Reads went backwards when the second hop of a fallback route failed | Fixed; another fix had made it more frequent | [pipelined-reads-out-of-order](pipelined-reads-out-of-order.md) |
 | A listing was refused during a short failover | Fixed † | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
 | A backup after a jump of the time lost tokens | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
-| A restore that resumed after a step ahead lost tokens | Partly †: not under cluster version 1 | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
-| A restored or moved horizon hid its source's jump | Fixed † | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| A restore that resumed after a step ahead lost tokens | Partly †: not under cluster version 1, nor in a cluster that has run for one retention; not attempted there | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| A restored or moved horizon hid its source's jump | Partly †: not for a restore at a node with a late clock and a cut link; not attempted there | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | Regression: a restore in an open interval lowered right horizons | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | `RESOLVE` forgets after `accept-time` moves one partition back | Open; not attempted | [accept-time-back-makes-resolve-forget](accept-time-back-makes-resolve-forget.md) |
 | A short pause at the fallback site stalls transactions until they are refused | Open; not attempted | [fallback-pause-stalls-transactions](fallback-pause-stalls-transactions.md) |

@@ -140,17 +140,24 @@ func (notify notifyingWriter) Write(output []byte) (int, error) {
 
 // resumeRestoreWithSkew interrupts a restore of the cluster's own backup, and resumes it after a reboot with skew.
 func (p procedure) resumeRestoreWithSkew(skew time.Duration) {
-	m, directory, movedDirectory := p.Sites[0][0], p.saveSnapshot(), filepath.Join(p.t.TempDir(), "moved")
+	m, directory := p.Sites[0][0], p.saveSnapshot()
 	restartEmpty(p.ListMachines()...)
 	p.waitForSuccess(m.GetAdminClient().InitializeForRestore)
-	options := getBackupOptions(m)
+	directory = p.interruptRestore(directory)
+	rebootWithSkew(skew, p.ListMachines()...)
+	p.restoreBackup(directory)
+}
+
+// interruptRestore ends a restore of directory before its first row, and returns the new path of the backup.
+func (p procedure) interruptRestore(directory string) (movedDirectory string) {
+	movedDirectory = filepath.Join(p.t.TempDir(), "moved")
+	options := getBackupOptions(p.Sites[0][0])
 	// The first output ends the check of the files. The run then stores its job, and cannot read a row.
 	options.Progress = notifyingWriter(sync.OnceFunc(func() { testutil.RequireNoError(p.t, os.Rename(directory, movedDirectory)) }))
 	if _, err := backup.RestoreBackup(p.t.Context(), options, directory); !errors.Is(err, os.ErrNotExist) {
 		p.t.Fatalf("the first run returned %v; expected %v", err, os.ErrNotExist)
 	}
-	rebootWithSkew(skew, p.ListMachines()...)
-	p.restoreBackup(movedDirectory)
+	return movedDirectory
 }
 
 func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
@@ -171,6 +178,76 @@ func TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1(t *testing.T) {
 					return
 				}
 				knownissue.ExpectFailure(t, func() error { return p.checkReply("-2", "-4", payment...) })
+			})
+		})
+	}
+}
+
+func TestResumedRestoreKeepsTokenAfterAcceptTimeAtAStandby(t *testing.T) {
+	const retention = 2 * time.Minute
+	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
+	for name, skew := range map[string]time.Duration{"right clocks": 0, "clocks ahead": clockStep} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = retention
+				testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+				destination := p.startDestination(retention, 0)
+				time.Sleep(retention) // The destination's token clock then follows its lower end.
+				m := destination.Sites[0][0]
+				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+				directory := destination.interruptRestore(p.saveSnapshot())
+				stepClocks(skew, destination.ListMachines()...)
+				if skew != 0 {
+					_, err := m.GetAdminClient().AcceptTime(t.Context())
+					testutil.RequireNoError(t, err)
+				}
+				destination.restoreBackup(directory)
+				time.Sleep(2 * stepSettlingDuration) // The sweep runs.
+				destination.waitForReply(m, "-2", "GET", "wallet")
+				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+				if skew == 0 {
+					destination.requireFirstReply(m, "-2", payment...)
+					return
+				}
+				knownissue.ExpectFailure(t, func() error { return destination.checkReply("-2", "-4", payment...) })
+			})
+		})
+	}
+}
+
+// The node that dates the restore hears only one other clock, so a late clock opens its interval.
+func TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock(t *testing.T) {
+	for name, isLate := range map[string]bool{"right clock": false, "late clock": true} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = stepSettlingDuration
+				testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+				destination := p.startDestination(time.Hour, clockStep)
+				time.Sleep(stepSettlingDuration)
+				m, stopTime := destination.Sites[0][0], time.Now()
+				m.PowerOff()
+				time.Sleep(time.Minute)
+				writeTime := p.dropFirstToken()
+				rebootWithSkew(clockStep, p.ListMachines()...)
+				directory := p.saveSnapshot()
+				destination.setFirstSiteLinkCut(2, true)
+				if isLate { // The stored time bound does not refute a clock that is after stopTime.
+					m.SetClockSkew(clockStep + stepSettlingDuration - time.Since(stopTime))
+				}
+				startMachines(m)
+				destination.restoreBackup(directory)
+				resolver := destination.Sites[1][0]
+				destination.waitForReply(resolver, "sold", "GET", "seat")
+				reply := destination.runCommand(resolver, "RESOLVE", "seat", "token0", int(time.Since(writeTime).Seconds())+1)
+				var violation error
+				if reply != "[forgotten]" {
+					violation = fmt.Errorf("RESOLVE of a committed write replies %q; expected [forgotten]", reply)
+				}
+				if !isLate || violation != nil && reply != "[aborted]" {
+					testutil.RequireNoError(t, violation)
+					return
+				}
+				knownissue.ExpectFailure(t, func() error { return violation })
 			})
 		})
 	}
