@@ -29,7 +29,7 @@ Cases 1, 3 and 5 change only the command-line tool, and case 4 only the rows tha
 
 Case 2 remains before cluster version 2, and `TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1` is expected to fail. By the code, it remains for a slot move too.
 Cases 3 and 4 remain for tokens that expired before the finalization, whose horizons have no last expiry.
-Two more cases are open under cluster version 2. A model that tested this fix found both, and both are older than it.
+A model that tested this fix found three more cases, which are open. The first two are older than the fix, and the third is its regression.
 
 ### A resumed restore at a standby
 
@@ -53,6 +53,17 @@ The token clock does not lag, since the lower end has not jumped, and the sweep 
 **No fix was attempted.** The one to try is the upper end as `jumpTime`, as in `limitHorizon`. Its cost would be more replies of `forgotten` after a restore at a node whose upper end is ahead.
 
 `TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock` is expected to fail.
+
+### A restore at a node whose clock is ahead
+
+**Symptom.** The node that dates the restore has rebooted with a clock 2 h ahead, and has one link cut. After the repair, 100 of 100 restored tokens outlasted a retention of 8 s by a minute, while later tokens were dropped.
+By the code, they keep their memory and disk space for the whole lead, also through a further backup and restore.
+
+**Cause.** `buildTokenRebase` dates each unexpired token at the upper end of that node's open interval, without a limit.
+
+**No fix was attempted.** The one to try is that a restore waits for a closed interval, which would also cover the late clock. Undoing the fix would bring back case 1, which runs a `ONCE` twice.
+
+`TestTokenRestoredAtNodeWithClockAheadExpires` is expected to fail.
 
 ## Tests
 

@@ -213,6 +213,7 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | A restore that resumed after a step ahead lost tokens | Partly †: not under cluster version 1, nor in a cluster that has run for one retention; not attempted there | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | A restored or moved horizon hid its source's jump | Partly †: not for a restore at a node with a late clock and a cut link; not attempted there | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | Regression: a restore in an open interval lowered right horizons | Fixed | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
+| Regression: a restore at a node whose clock is ahead keeps its tokens for that lead | Open; not attempted. The fix stays, since the old bug ran a `ONCE` twice | [backup-after-jump-loses-tokens](backup-after-jump-loses-tokens.md) |
 | `RESOLVE` forgets after `accept-time` moves one partition back | Open; not attempted | [accept-time-back-makes-resolve-forget](accept-time-back-makes-resolve-forget.md) |
 | A short pause at the fallback site stalls transactions until they are refused | Open; not attempted | [fallback-pause-stalls-transactions](fallback-pause-stalls-transactions.md) |
 | Writes in transit overtake a returned write, which is then refused | Open; not attempted | [write-in-transit-overtakes-returned-write](write-in-transit-overtakes-returned-write.md) |

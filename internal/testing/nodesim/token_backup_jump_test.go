@@ -253,6 +253,36 @@ func TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock(t *testing.T) {
 	}
 }
 
+func TestTokenRestoredAtNodeWithClockAheadExpires(t *testing.T) {
+	const retention = 4 * stepSettlingDuration
+	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
+	for name, skew := range map[string]time.Duration{"right clock": 0, "clock ahead": clockStep} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = retention
+				testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+				destination := p.startDestination(retention, 0)
+				m := destination.Sites[0][0]
+				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
+				directory := p.saveSnapshot()
+				destination.setFirstSiteLinkCut(2, true)
+				rebootWithSkew(skew, m)
+				destination.restoreBackup(directory)
+				destination.waitForReply(m, "-2", "GET", "wallet")
+				destination.requireFirstReply(m, "-2", payment...)
+				destination.setFirstSiteLinkCut(2, false)
+				rebootWithSkew(0, m)
+				time.Sleep(4 * retention)
+				if skew == 0 {
+					destination.requireFirstReply(m, "-4", payment...)
+					return
+				}
+				knownissue.ExpectFailure(t, func() error { return destination.checkReply("-4", "-2", payment...) })
+			})
+		})
+	}
+}
+
 // listPartitionMachines returns the machine with index at each site.
 func (p procedure) listPartitionMachines(index int) (machines []*Machine) {
 	for _, site := range p.Sites {
