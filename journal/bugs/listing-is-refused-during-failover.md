@@ -24,3 +24,11 @@ If no listing has succeeded at a node since an outage, its next failure is not r
 
 **Tests.** `nodesim.TestListingWaitsUntilAReplicaServes` and `TestListingTakesAnotherCutAfterTheLossOfASnapshot`, with a mutation each. Both failed with each of 12 seeds before.
 `TestListingDelaysNoWriteDuringALongOutage` and a third mutation cover the regression.
+
+## What remains
+
+A model that tested the last change found two more cases. No fix was attempted for either.
+
+- If the site's own replica is down too, or the others are paused, one attempt waits at a remote replica for most of the deadline. At round trips of 130 ms, 368 of 480 writes behind a polled `DBSIZE` got `-OVERLOADED`, for the whole outage.
+  The code before the repetition gave 374, and 05be01f4, which orders no write behind a listing, none. An attempt could be bounded by a few round trips once the failures are old. `TestListingAtASiteWithoutTheReplicaDelaysNoWrite` is an expected failure.
+- Only a result clears the start of the failures, so the listing after a refused one is not repeated. `TestListingAfterARefusedOneWaitsUntilAReplicaServes` is an expected failure.

@@ -224,3 +224,5 @@ The reviews of the fixes are in [reviews](../README.md#reviews-and-independent-c
 | An earlier epoch is dated by the latest scheme | Open; not attempted | [earlier-epoch-is-dated-by-latest-scheme](earlier-epoch-is-dated-by-latest-scheme.md) |
 | A wrong clock enters the measured protocol lag | Open; not attempted | [clock-skew-enters-protocol-lag](clock-skew-enters-protocol-lag.md) |
 | Regression: a restore had gaps under one wrong clock | Fixed by undoing its cause | [write-is-dated-before-its-request](write-is-dated-before-its-request.md) |
+| Regression: a polled listing gets writes refused while its site's replica is down too | Open; not attempted | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |
+| The listing after a refused one is not repeated | Open; not attempted | [listing-is-refused-during-failover](listing-is-refused-during-failover.md) |

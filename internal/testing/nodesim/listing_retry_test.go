@@ -102,3 +102,32 @@ func TestFirstListingOfAnOutageDelaysNoWrite(t *testing.T) {
 		knownissue.ExpectFailure(t, func() error { return p.checkWriteBehindListing(m) })
 	})
 }
+
+func TestListingAtASiteWithoutTheReplicaDelaysNoWrite(t *testing.T) {
+	runDuringPartitionOutage(t, func(t *testing.T, p procedure, _ *Machine) {
+		m := p.Sites[1][0]
+		p.runCommand(m, "DBSIZE")
+		time.Sleep(settlingDuration)
+		knownissue.ExpectFailure(t, func() error { return p.checkWriteBehindListing(m) })
+	})
+}
+
+func TestListingAfterARefusedOneWaitsUntilAReplicaServes(t *testing.T) {
+	runDuringPartitionOutage(t, func(t *testing.T, p procedure, m *Machine) {
+		p.runCommand(m, "DBSIZE")
+		time.Sleep(settlingDuration)
+		replies := make(chan string, 1)
+		go func() { replies <- p.runCommand(m, "DBSIZE") }()
+		time.Sleep(100 * time.Millisecond)
+		p.Sites[1][1].Start()
+		p.Sites[2][1].Start()
+		reply := <-replies
+		p.waitForReply(m, "2", "DBSIZE")
+		knownissue.ExpectFailure(t, func() error {
+			if reply != "2" {
+				return fmt.Errorf("DBSIZE replies %q, expected 2", reply)
+			}
+			return nil
+		})
+	})
+}
