@@ -6,7 +6,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -28,9 +28,9 @@ type mutantBranch struct {
 
 // buildBranch returns nil if the mutant needs its own build: if the change is not within one function body, if that
 // body calls recover, which has no effect in a nested call, or if the body cannot name the types of its own signature.
-func buildBranch(m mutation, source, mutated string) *mutantBranch {
-	files := token.NewFileSet()
-	file, err := parser.ParseFile(files, m.file, source, parser.SkipObjectResolution)
+func buildBranch(m mutation, original *sourceFile, mutated string) *mutantBranch {
+	files, source := token.NewFileSet(), original.content
+	file, err := parser.ParseFile(files, original.path, source, parser.SkipObjectResolution)
 	if err != nil {
 		return nil // The build reports it.
 	}
@@ -68,7 +68,7 @@ func buildBranch(m mutation, source, mutated string) *mutantBranch {
 			call = "return " + call
 		}
 		return &mutantBranch{start.Offset, getOffset(file.Name.End()),
-			fmt.Sprintf("if mutationselector.ID == %q { %s };/*line %s:%d*/", m.getID(), call, path.Base(m.file), start.Line)}
+			fmt.Sprintf("if mutationselector.ID == %q { %s };/*line %s:%d*/", m.getID(), call, filepath.Base(original.path), start.Line)}
 	}
 	return nil
 }

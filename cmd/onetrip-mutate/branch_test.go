@@ -65,24 +65,26 @@ func TestBranchChangesOnlyTheMutatedCode(t *testing.T) {
 		path := filepath.Join(root, name)
 		testutil.RequireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)))
 	}
+	declarations, err := indexDeclarations(root)
+	testutil.RequireNoError(t, err)
 	var selected []mutation
 	var expectedVerdicts []string
 	for _, row := range []struct {
-		original, wrong, equivalent string
-		hasBranch                   bool
+		anchor, original, wrong, equivalent string
+		hasBranch                           bool
 	}{
-		{"1 + 1", "3", "2", false},
-		{"3 - 2", "0", "1", true},
-		{"+= amount", "-= amount", "-= -amount", true},
-		{"*= step", "+= step", "/= step", true},
-		{"return 7", "return 8", "return 8 - 1", true},
-		{"return counter.count", "return 0", "return +counter.count", false},
-		{"*cause = recover()", "_ = recover()", "*cause = (recover())", false},
+		{"limit", "1 + 1", "3", "2", false},
+		{"getOne", "3 - 2", "0", "1", true},
+		{"addAll", "+= amount", "-= amount", "-= -amount", true},
+		{"getNext", "*= step", "+= step", "/= step", true},
+		{"getSeven", "return 7", "return 8", "return 8 - 1", true},
+		{"getCount", "return counter.count", "return 0", "return +counter.count", false},
+		{"storePanic", "*cause = recover()", "_ = recover()", "*cause = (recover())", false},
 	} {
-		wrong := mutation{"wrong " + row.original, "sample/sample.go", row.original, row.wrong, "sample.TestSample"}
-		equivalent := mutation{"equivalent " + row.original, wrong.file, row.original, row.equivalent, wrong.test}
-		source, mutated, err := wrong.readSource(root)
-		if testutil.RequireNoError(t, err); (buildBranch(wrong, source, mutated) != nil) != row.hasBranch {
+		wrong := mutation{"wrong " + row.original, row.anchor, row.original, row.wrong, "sample.TestSample"}
+		equivalent := mutation{"equivalent " + row.original, row.anchor, row.original, row.equivalent, wrong.test}
+		file, mutated, err := wrong.apply(declarations)
+		if testutil.RequireNoError(t, err); (buildBranch(wrong, file, mutated) != nil) != row.hasBranch {
 			t.Errorf("%s: expected hasBranch=%t", wrong.name, row.hasBranch)
 		}
 		selected = append(selected, wrong, equivalent)

@@ -26,9 +26,10 @@ var errSurvived = errors.New("the mutant survives")
 // mutant is a mutation that has been applied to its file.
 type mutant struct {
 	mutation
-	source, mutated string
-	branch          *mutantBranch // nil if the mutant needs its own build
-	err             error         // set if the mutation does not match the source
+	file    *sourceFile
+	mutated string
+	branch  *mutantBranch // nil if the mutant needs its own build
+	err     error         // set if the mutation does not match the source
 }
 
 // startsProcesses reports whether the test's package runs clusters of the onetrip binary.
@@ -50,8 +51,8 @@ func prepareSharedBuilds(ctx context.Context, root, outputDirectory string, muta
 	sources := map[string]string{filepath.Join(root, selectorDirectory, "selector.go"): selectorSource}
 	branches, packagePaths := map[string][]*mutantBranch{}, map[bool][]string{}
 	for _, m := range mutants {
-		if path := m.getPath(root); m.branch != nil {
-			sources[path], branches[path] = m.source, append(branches[path], m.branch)
+		if m.branch != nil {
+			sources[m.file.path], branches[m.file.path] = m.file.content, append(branches[m.file.path], m.branch)
 		}
 		packagePath, _ := m.splitTest()
 		packagePaths[m.isSimulated()] = append(packagePaths[m.isSimulated()], packagePath)
@@ -91,7 +92,7 @@ func (m mutant) runTest(ctx context.Context, shared *testBuild) (failure string,
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(outputDirectory)) }()
 	build := &testBuild{root: shared.root, outputDirectory: outputDirectory, isSimulated: shared.isSimulated}
-	if err := build.writeOverlay(map[string]string{m.getPath(build.root): m.mutated}); err != nil {
+	if err := build.writeOverlay(map[string]string{m.file.path: m.mutated}); err != nil {
 		return "", err
 	}
 	return build.runTest(ctx, m.mutation, "")
@@ -172,12 +173,16 @@ func checkMutations(ctx context.Context, output io.Writer, root string, selected
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(outputDirectory)) }()
+	declarations, err := indexDeclarations(root)
+	if err != nil {
+		return err
+	}
 	mutants := make([]mutant, len(selected))
 	for index := range selected {
 		m := &mutants[index]
 		m.mutation = selected[index]
-		if m.source, m.mutated, m.err = m.readSource(root); m.err == nil {
-			m.branch = buildBranch(m.mutation, m.source, m.mutated)
+		if m.file, m.mutated, m.err = m.apply(declarations); m.err == nil {
+			m.branch = buildBranch(m.mutation, m.file, m.mutated)
 		}
 	}
 	builds, err := prepareSharedBuilds(ctx, root, outputDirectory, mutants)

@@ -4,24 +4,20 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 )
 
-// mutation replaces the only occurrence of original in file, after which test must fail.
+// mutation replaces the only occurrence of original in the declarations named anchor, after which test must fail.
 type mutation struct {
 	name                  string
-	file                  string // relative to internal/
+	anchor                string // a function, method, type, variable or constant of any package under internal/
 	original, replacement string
 	test                  string // a package under internal/, a dot and a test function
 }
 
-func (m mutation) getPath(root string) string { return filepath.Join(root, "internal", m.file) }
-
 // getID returns a hash of the source change.
 func (m mutation) getID() string {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.file, m.original, m.replacement))
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.anchor, m.original, m.replacement))
 	return hex.EncodeToString(hash[:8])
 }
 
@@ -34,15 +30,11 @@ func (m mutation) splitTest() (packagePath, testName string) {
 // isSimulated reports whether the test needs the deterministic runtime to have the same result in every run.
 func (m mutation) isSimulated() bool { return strings.HasPrefix(m.test, "testing/nodesim.") }
 
-// readSource returns the content of the file without and with the mutation.
-func (m mutation) readSource(root string) (source, mutated string, err error) {
-	content, err := os.ReadFile(m.getPath(root))
+// apply returns the file that the mutation changes, and its content after the change.
+func (m mutation) apply(index declarationIndex) (file *sourceFile, mutated string, err error) {
+	file, offset, err := index.findText(m.anchor, m.original)
 	if err != nil {
-		return "", "", err
+		return nil, "", err
 	}
-	source = string(content)
-	if count := strings.Count(source, m.original); count != 1 {
-		return "", "", fmt.Errorf("%s has %d occurrences of %q; expected 1", m.file, count, m.original)
-	}
-	return source, strings.Replace(source, m.original, m.replacement, 1), nil
+	return file, file.content[:offset] + m.replacement + file.content[offset+len(m.original):], nil
 }

@@ -2,16 +2,16 @@ package main
 
 // syncMutations breaks each rule of a flush without a record.
 var syncMutations = []mutation{
-	{"sync: an unsynced close counts before the origin's earlier proposals are held", "consensus/replica/sync.go",
+	{"sync: an unsynced close counts before the origin's earlier proposals are held", "applyOriginClose",
 		"s.getCount() >= issued.proposals[s.id]", "true",
 		"consensus/replica.TestUnsyncedCloseDoesNotExcludeLostProposal"},
-	{"sync: an origin forgets its unsynced close", "consensus/replica/sync.go",
+	{"sync: an origin forgets its unsynced close", "closeInMemory",
 		"s.horizon = max(s.horizon, closed)", "_ = s",
 		"consensus/replica.TestOriginIssuesAboveItsUnsyncedClose"},
-	{"sync: a Paxos message leaves without a record", "consensus/replica/sync.go",
+	{"sync: a Paxos message leaves without a record", "isSteady",
 		"len(r.peers[site].outbox) > 0", "site < 0",
 		"consensus/replica.TestMetadataAndPaxosMessagesNeedRecord"},
-	{"sync: changed metadata is reported without a record", "consensus/replica/sync.go",
+	{"sync: changed metadata is reported without a record", "isSteady",
 		" && !r.flush.isMetadataChanged", "",
 		"consensus/replica.TestMetadataAndPaxosMessagesNeedRecord"},
 }
