@@ -145,6 +145,13 @@ func (p *Partition) recordExecution(isWrite, hasConflict, isDetoured bool, attem
 	}
 }
 
+// recordWritePhases runs on the loop for each executed operation.
+func (p *Partition) recordWritePhases(started *startedOperation, times *replica.RequestTimes) {
+	if started.isWrite {
+		p.observer.recorder.RecordWritePhases(started.arrivalTime, [...]time.Duration{times.Submitted, times.Assigned, times.Committed, times.Batched, p.now.Monotonic})
+	}
+}
+
 // publishMetrics runs on the loop once each maintenanceInterval, after publishStatus.
 func (p *Partition) publishMetrics() {
 	metrics, o, status := &p.options.Metrics, &p.observer, p.GetStatus()

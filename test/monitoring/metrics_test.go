@@ -110,6 +110,16 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 			f.sumSeries("onetrip_latency_seconds", "read"), f.sumSeries("onetrip_stale_reads_total", ""), f.sumSeries("onetrip_keys", ""),
 		}, func(count float64) bool { return count != 5 }) && f.sumSeries("onetrip_fsync_seconds", "") >= 5 && f.sumSeries("onetrip_client_connections", "") >= 1
 	})
+	phased := c.waitForMetrics("each write is counted once in each phase", func(f families) bool {
+		return !slices.ContainsFunc([]string{"admission", "proposal", "commit", "order", "execution", "node", "reply_order"},
+			func(phase string) bool { return f.sumSeries("onetrip_write_phase_seconds", phase) != 5 })
+	})
+	for _, series := range phased["onetrip_write_phase_seconds"].GetMetric() {
+		phase, seconds := series.GetLabel()[0].GetValue(), series.GetHistogram().GetSampleSum()
+		if (phase == "commit" || phase == "node") && seconds < 5*roundTrip.Seconds() {
+			t.Errorf("5 writes took %v s in the phase %s; expected at least a round trip of %v each", seconds, phase, roundTrip)
+		}
+	}
 	c.startLoad(0, "counter", "counter")
 	c.waitForMetrics("contended and one-trip writes are counted", func(f families) bool {
 		return f.sumSeries("onetrip_latency_seconds", "contended_write") > 0 && f.sumSeries("onetrip_one_trip_writes_total", "") > 0

@@ -29,6 +29,7 @@ import (
 var (
 	latencyBoundsInMilliseconds = []float64{1, 2, 5, 10, 20, 40, 60, 80, 100, 120, 140, 160, 200, 240, 320, 400, 640, 960, 1600, 2560}
 	syncBoundsInMilliseconds    = []float64{0.125, 0.25, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 400, 960}
+	phaseBoundsInMilliseconds   = []float64{1, 2, 5, 10, 20, 40, 80, 160, 320, 640, 1280}
 	floorBounds                 = []float64{0.5, 1, 1.03125, 1.0625, 1.125, 1.25, 1.5, 2, 3, 4, 8}
 )
 
@@ -88,6 +89,7 @@ func (c *Collector) collectOperations(s scrape) {
 		s.addHistogram("onetrip_latency_floors", "Each latency divided by the floor at that time.",
 			&counts.Floors[class], floorBounds, 1, "class", class.String())
 	}
+	c.collectWritePhases(s, counts)
 	const writesHelp = "Writes answered by this node's replicas, by whether the first proposal took effect."
 	s.addCounter("onetrip_writes_total", writesHelp, counts.FirstWrites, "attempts", "first")
 	s.addCounter("onetrip_writes_total", writesHelp, counts.RetriedWrites, "attempts", "retried")
@@ -106,6 +108,17 @@ func (c *Collector) collectOperations(s scrape) {
 	const disconnectionsHelp = "Subscribers that were disconnected for unread output, or for a gap in a feed."
 	s.addCounter("onetrip_subscriber_disconnections_total", disconnectionsHelp, c.Server.SlowSubscriberCount.Load(), "cause", "slow")
 	s.addCounter("onetrip_subscriber_disconnections_total", disconnectionsHelp, subscriptions.GapCount, "cause", "gap")
+}
+
+func (c *Collector) collectWritePhases(s scrape, counts *telemetry.Counts) {
+	addPhase := func(name string, histogram *telemetry.Histogram) {
+		s.addHistogram("onetrip_write_phase_seconds", "Time of an executed write in each phase.", histogram, phaseBoundsInMilliseconds, millisecondsPerSecond, "phase", name)
+	}
+	for phase := range telemetry.WritePhaseCount {
+		addPhase(phase.String(), &counts.WritePhases[phase])
+	}
+	addPhase("node", c.Server.WritePhases.Node.TakeSnapshot())
+	addPhase("reply_order", c.Server.WritePhases.ReplyOrder.TakeSnapshot())
 }
 
 // collectReplicas reports sums over the node's replicas, or the worst value of any.

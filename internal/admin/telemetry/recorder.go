@@ -31,6 +31,7 @@ const (
 type Counts struct {
 	// Milliseconds holds the latencies, and Floors those of a known floor, each divided by it.
 	Milliseconds, Floors [ClassCount]Histogram
+	WritePhases          [WritePhaseCount]Histogram
 	// FirstWrites took effect as their first proposal. OneTripWrites also took less than 1.5 floors.
 	FirstWrites, RetriedWrites, OneTripWrites uint64
 	StaleReads                                uint64
@@ -55,6 +56,9 @@ func (c *Counts) addCounts(other *Counts) {
 		c.Milliseconds[class].AddHistogram(&other.Milliseconds[class])
 		c.Floors[class].AddHistogram(&other.Floors[class])
 		c.InboundDetours[class].AddHistogram(&other.InboundDetours[class])
+	}
+	for phase := range WritePhaseCount {
+		c.WritePhases[phase].AddHistogram(&other.WritePhases[phase])
 	}
 	c.InboundOneTripWrites += other.InboundOneTripWrites
 	c.FirstWrites += other.FirstWrites

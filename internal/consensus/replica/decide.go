@@ -71,6 +71,9 @@ func (r *Replica) isCommitted(p *proposal, accepted knowledge.SiteSet) bool {
 
 func (r *Replica) commitProposal(p *proposal) {
 	p.state = stateCommitted
+	if p.request != nil {
+		p.request.committedAt = r.now.Monotonic
+	}
 	r.scheduler.offerCandidate(p)
 	if p.request != nil && !p.isPiece && p.countVotes().early != 0 { // Rule X4.
 		r.scheduler.uncleared, p.isUncleared = append(r.scheduler.uncleared, p), true

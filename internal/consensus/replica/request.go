@@ -34,7 +34,8 @@ type request struct {
 	attemptCount           int
 	requiredInput          InputNumber
 	assignedAt             time.Duration // of the attempt
-	exclusionCount         int           // consecutive aborts in excludedEpoch
+	committedAt, batchedAt time.Duration
+	exclusionCount         int // consecutive aborts in excludedEpoch
 	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
 	isReturned             bool // with OutcomeReturned
@@ -315,7 +316,8 @@ func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
 		q.isReturned = q.isReturned || outcome == OutcomeMoved && q.Claims.CountSlots() > 1 // Its successors in the other slots must not overtake it.
-		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict, RequiredInput: q.requiredInput})
+		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict, RequiredInput: q.requiredInput,
+			Times: RequestTimes{q.arrivalTime, q.assignedAt, q.committedAt, q.batchedAt}})
 	}
 }
 

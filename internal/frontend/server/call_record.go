@@ -116,6 +116,7 @@ func (r *request) finishCall(lastReply []byte) {
 		}
 	}
 	r.call.recordReply(lastReply)
+	r.latency = r.call.Duration
 	callRecordPool.Put(r.call)
 	r.call = nil
 }

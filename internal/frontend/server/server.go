@@ -110,6 +110,7 @@ type Server struct {
 	SlowSubscriberCount atomic.Uint64
 	// Statistics has the calls, errors and latencies by command. statisticsBySpec caches its entries by registry.Spec.Index.
 	Statistics       commandstats.Table
+	WritePhases      WritePhases
 	statisticsBySpec []atomic.Pointer[commandstats.Command]
 	slowLog          *slowlog.Log
 	// commandCount counts the commands that the connections have dispatched.
