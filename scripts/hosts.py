@@ -25,7 +25,7 @@ import statistics
 import subprocess
 import sys
 import time
-from typing import Any, Callable
+from typing import Any, Callable, NamedTuple
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 ONETRIP = os.environ.get("ONETRIP", str(ROOT / "bin" / "onetrip"))
@@ -36,18 +36,30 @@ POLL_INTERVAL_S = 0.1
 Document = dict[str, Any]
 
 
-def read_nodes(hosts_path: pathlib.Path, directory: pathlib.Path, base_port: int) -> list[Document]:
-    nodes: list[Document] = []
-    site_sizes: collections.Counter[str] = collections.Counter()
-    host_sizes: collections.Counter[str] = collections.Counter()
+class HostLine(NamedTuple):
+    host: str
+    site: str
+    node_count: int
+
+
+def read_host_lines(hosts_path: pathlib.Path) -> list[HostLine]:
+    host_lines = []
     for line_number, line in enumerate(hosts_path.read_text(encoding="utf-8-sig").splitlines(), 1):
         fields = line.partition("#")[0].split()
         if not fields:
             continue
         if len(fields) != 3 or not fields[2].isdecimal():
             sys.exit(f"{hosts_path}:{line_number}: the line is {line!r}; expected 'HOST SITE NODES'")
-        host, site, node_count = fields
-        for _ in range(int(node_count)):
+        host_lines.append(HostLine(fields[0], fields[1], int(fields[2])))
+    return host_lines
+
+
+def read_nodes(hosts_path: pathlib.Path, directory: pathlib.Path, base_port: int) -> list[Document]:
+    nodes: list[Document] = []
+    site_sizes: collections.Counter[str] = collections.Counter()
+    host_sizes: collections.Counter[str] = collections.Counter()
+    for host, site, node_count in read_host_lines(hosts_path):
+        for _ in range(node_count):
             first_port = base_port + len(ADDRESS_KEYS) * host_sizes[host]
             addresses = {key: f"{host}:{first_port + offset}" for offset, key in enumerate(ADDRESS_KEYS)}
             data_directory = directory / "nodes" / f"{site}-{site_sizes[site]}"
@@ -203,7 +215,7 @@ def parse_arguments() -> argparse.Namespace:
 
     configure = add_command("configure", configure_cluster)
     configure.add_argument("hosts_file", type=pathlib.Path)
-    configure.add_argument("--base-port", type=int, default=7000, help="first port of a host; each node uses three")
+    configure.add_argument("--base-port", type=int, default=7000, help="first port of a host; each node uses four")
     configure.add_argument("--cache-mib", type=int, default=256, help="cache of each node")
     configure.add_argument("--setting", action="append", default=[], help="a further line of TOML, such as 'status_interval = \"5ms\"'")
     add_command("start", start_nodes).add_argument("--threads", type=int, default=2, help="GOMAXPROCS of each node")

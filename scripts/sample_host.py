@@ -18,6 +18,7 @@ from typing import Any
 
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 SECTOR_BYTES = 512
+PHASE_BUCKET = "onetrip_write_phase_seconds_bucket"
 
 
 def read_cpu_seconds() -> dict[str, float]:
@@ -44,7 +45,7 @@ def read_metrics(admin_address: str) -> dict[str, float]:
     with contextlib.closing(http.client.HTTPConnection(admin_address, timeout=0.8)) as connection:
         connection.request("GET", "/metrics")
         lines = connection.getresponse().read().decode().splitlines()
-    series = (line.rsplit(" ", 1) for line in lines if line.startswith(("onetrip_", "process_")) and "_bucket{" not in line)
+    series = (line.rsplit(" ", 1) for line in lines if line.startswith(("onetrip_", "process_")) and ("_bucket{" not in line or line.startswith(PHASE_BUCKET)))
     return {name: float(value) for name, value in series}
 
 
