@@ -89,7 +89,7 @@ var exchangeMutations = []mutation{
 		"if replica.HasSuspendedProposals(snapshot.ScanExchangeRows) {", "if replica.HasSuspendedProposals(snapshot.ScanExchangeRows) && false {",
 		"testing/nodesim.TestPartitionServesOtherKeysWhileItsPartnerHasNoMajority"},
 	{"rule X14: a stale read passes a suspended proposal", "startStaleRead",
-		" || p.replica.IsBlocked(operation.Keys, operation.Payload)", "",
+		" || p.replica.IsBlocked(compiled.Keys, compiled.Payload)", "",
 		"testing/nodesim.TestPartitionServesOtherKeysWhileItsPartnerHasNoMajority"},
 	{"rule X14: a blocked key stops the sweep of others", "proposeSweep",
 		" || p.hasSuspended.Load()", "",

@@ -87,7 +87,7 @@ var restoreMutations = []mutation{
 		"slotCount == slotmap.SlotCount", "slotCount <= slotmap.SlotCount",
 		"frontend/router.TestPartOfAListingIsDividedAgainAfterTheFinalization"},
 	{"listing: a failed cut is not repeated", "answerListings",
-		"s.finishListingAttempt(listing, router.ReplyNoQuorum.Data)", "listing.sendReply(router.ReplyNoQuorum.Data)",
+		"s.finishListingAttempt(listing, operation.ReplyNoQuorum.Data)", "listing.sendReply(operation.ReplyNoQuorum.Data)",
 		"testing/nodesim.TestListingWaitsUntilAReplicaServes"},
 	{"listing: cuts are repeated throughout an outage", "recordAttempt",
 		"else if q.failureStart.IsZero() {", "else {",

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // admissionDriver numbers its operations, and records which of them were started and shed.
@@ -29,7 +29,7 @@ func (d *admissionDriver) runSteps(period, duration time.Duration, arrivalCount 
 		arrived := make([]submission, arrivalCount)
 		for index := range arrived {
 			d.lastNumber++
-			arrived[index] = submission{session: router.Session{Number: d.lastNumber}, operation: d.operation}
+			arrived[index] = submission{session: operation.Session{Number: d.lastNumber}, operation: d.operation}
 		}
 		d.admitOperations(d.now, arrived,
 			func(s *submission) { d.started = append(d.started, s.session.Number) },
@@ -164,7 +164,7 @@ func runSessions(t *testing.T, servedCost int, loads ...offeredLoad) []sessionRe
 			for index := 0; index < load.count && step%load.period == 0; index++ {
 				operationCount++
 				keys := slices.Repeat([]order.KeyHash{order.KeyHash(operationCount)}, load.keyCount)
-				arrived = append(arrived, submission{session: router.Session{Number: uint64(session)}, operation: command.Operation{Keys: keys}})
+				arrived = append(arrived, submission{session: operation.Session{Number: uint64(session)}, operation: command.Operation{Keys: keys}})
 			}
 		}
 		a.finishRequest(min(servedCost, a.inFlightCost))
@@ -209,7 +209,7 @@ func TestAdmissionRefusesOperationsBeyondItsQueue(t *testing.T) {
 func TestManySessionsKeepTheQueueShort(t *testing.T) {
 	var queue fairQueue
 	for number := range uint64(100_000) {
-		if submitted := (submission{session: router.Session{Number: number % 1000}}); queue.hasCapacity(&submitted, 64) {
+		if submitted := (submission{session: operation.Session{Number: number % 1000}}); queue.hasCapacity(&submitted, 64) {
 			queue.pushSubmission(&submitted)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -15,7 +15,7 @@ func TestDestinationAdoptsImportedSlotsWithoutTheirSource(t *testing.T) {
 	applyStep := func(step command.SlotMigrationStep) {
 		testutil.WaitUntil(t, "the step is applied", func() bool {
 			replies := make(chan string, 1)
-			p.Submit(router.Session{Number: 1}, command.CompileSlotMigrationStep(step, nil), func(reply router.Reply) { replies <- string(reply.Data) })
+			p.Submit(operation.Session{Number: 1}, command.CompileSlotMigrationStep(step, nil), func(reply operation.Reply) { replies <- string(reply.Data) })
 			return testutil.ReceiveValue(t, replies) == command.ReplyStepApplied
 		})
 	}

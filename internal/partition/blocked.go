@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A loop that waits for a disk, or executes its log at start, publishes nothing, so a timer observes it from outside. None of this affects safety.
@@ -11,7 +11,7 @@ import (
 // blockedTimeout is the silence after which the peers count a replica as failed, whatever the cause.
 const blockedTimeout = 1250 * time.Millisecond
 
-var replyBlocked = router.NewReturnedReply(router.ReplyOverloaded)
+var replyBlocked = operation.NewReturnedReply(operation.ReplyOverloaded)
 
 // IsBlocked reports whether the loop has not run for blockedTimeout.
 func (p *Partition) IsBlocked() bool { return p.inbox.isBlocked.Load() }

@@ -11,10 +11,10 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/wal"
@@ -50,9 +50,9 @@ func TestBlockedLoopStopsServingAndReturnsItsOperations(t *testing.T) {
 	p, isBlocking := runWithoutPeers(t), make(chan struct{})
 	blockContext, unblockLoop := context.WithCancel(t.Context())
 	defer unblockLoop()
-	replies := make(chan router.Reply, 1)
+	replies := make(chan operation.Reply, 1)
 	submitWrite := func() {
-		p.Submit(router.Session{}, command.Operation{Kind: command.KindWrite}, func(reply router.Reply) { replies <- reply })
+		p.Submit(operation.Session{}, command.Operation{Kind: command.KindWrite}, func(reply operation.Reply) { replies <- reply })
 	}
 	requireReturned := func(description string) {
 		testutil.WaitUntil(t, description+" is answered", func() bool { return len(replies) > 0 })
@@ -95,8 +95,8 @@ func TestLongLogReplayReturnsOperations(t *testing.T) {
 	p := runWrappedWithoutPeers(t, func(wrapped replica.StateMachine) replica.StateMachine {
 		return blockingMachine{wrapped, replayContext.Done()}
 	})
-	replies := make(chan router.Reply, 1)
-	p.Submit(router.Session{}, command.Operation{Kind: command.KindWrite}, func(reply router.Reply) { replies <- reply })
+	replies := make(chan operation.Reply, 1)
+	p.Submit(operation.Session{}, command.Operation{Kind: command.KindWrite}, func(reply operation.Reply) { replies <- reply })
 	testutil.WaitUntil(t, "the write is answered during the replay", func() bool { return len(replies) > 0 })
 	if reply := <-replies; reply.Outcome != replica.OutcomeReturned {
 		t.Errorf("the write has the outcome %d; expected OutcomeReturned", reply.Outcome)

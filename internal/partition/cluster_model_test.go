@@ -9,7 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -78,8 +78,8 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		site.nextStall = end + time.Duration(m.random.ExpFloat64()*float64(time.Second/4))
 	}
 	var arrived []submission
-	for operation := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
-		arrived = append(arrived, submission{session: router.Session{Origin: uint64(index), Number: uint64(site.offeredCount % 32)}, operation: operation})
+	for compiled := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
+		arrived = append(arrived, submission{session: operation.Session{Origin: uint64(index), Number: uint64(site.offeredCount % 32)}, operation: compiled})
 	}
 	if next := &m.sites[(index+1)%modelSiteCount]; site.needsFallbackRoute {
 		site.forwardedCount += len(arrived)

@@ -10,7 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -43,12 +43,12 @@ func (s *counterSession) buildLines(round int) (lines []string) {
 // runPipeline submits lines at once, and checks the replies on the counter in the order of submission.
 func (s *counterSession) runPipeline(t *testing.T, lines []string) {
 	var unanswered sync.WaitGroup
-	replies := make([]router.Reply, len(lines))
+	replies := make([]operation.Reply, len(lines))
 	unanswered.Add(len(lines))
 	for index, line := range lines {
-		operation := compileOperation(t, strings.Fields(line)...)
-		operation.Claims = slotmap.DivideEvenly([]slotmap.PartitionID{0})
-		s.partition.Submit(router.Session{Number: s.number}, operation, func(reply router.Reply) { replies[index] = reply; unanswered.Done() })
+		compiled := compileOperation(t, strings.Fields(line)...)
+		compiled.Claims = slotmap.DivideEvenly([]slotmap.PartitionID{0})
+		s.partition.Submit(operation.Session{Number: s.number}, compiled, func(reply operation.Reply) { replies[index] = reply; unanswered.Done() })
 	}
 	unanswered.Wait()
 	for index, reply := range replies {

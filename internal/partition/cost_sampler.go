@@ -9,7 +9,7 @@ import (
 // The mean cost of a class follows a change only after a round trip, and a proposal cannot be refused. So some operations
 // are timed before they are proposed. See journal/design/measured-costs.md.
 const (
-	// samplingInterval operations of maxSampleCost take well under router.MinExecutionTime. It is prime, so that a workload's
+	// samplingInterval operations of maxSampleCost take well under operation.MinExecutionTime. It is prime, so that a workload's
 	// period rarely hides a command.
 	samplingInterval = 13
 	// A sample above underestimateFactor times its reserved cost is charged. Smaller errors cannot make the limit outlast a timeout.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -25,7 +25,7 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		write := compileOperation(t, "SET", "big", strings.Repeat("v", rowformat.MaxValueBytes))
 		driver.options.Machine.Execute(order.Position{Epoch: 1, Timestamp: 1}, write.Keys, write.Payload, false)
 		for range repeatCount {
-			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(router.Reply) {}})
+			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(operation.Reply) {}})
 		}
 		if cost := driver.admission.inFlightCost; cost != expectedCost {
 			t.Errorf("%d times %s cost %d units, expected %d", repeatCount, line, cost, expectedCost)

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -78,7 +78,7 @@ func TestLaggingReplicaReturnsItsWaitingOperationsInOrder(t *testing.T) {
 	var returnedIndexes []int
 	arrived := make([]submission, 3)
 	for index := range arrived {
-		arrived[index].done = func(reply router.Reply) {
+		arrived[index].done = func(reply operation.Reply) {
 			if reply.Outcome == replica.OutcomeReturned {
 				returnedIndexes = append(returnedIndexes, index)
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // modelRate is one site's operations in a millisecond at three shares of the booking workload.
@@ -25,11 +25,11 @@ func runLoopModel(getCapacity func(now time.Duration) int) (seconds [10]modelSec
 	type started struct{ arrivalTime, commitTime time.Duration }
 	var a admission
 	var inFlight []started
-	operation, arrived := command.Operation{Keys: make([]order.KeyHash, 3)}, make([]submission, modelRate)
+	compiled, arrived := command.Operation{Keys: make([]order.KeyHash, 3)}, make([]submission, modelRate)
 	for now := time.Duration(0); int(now/time.Second) < len(seconds); now += time.Millisecond {
 		second := &seconds[now/time.Second]
 		for index := range arrived {
-			arrived[index] = submission{session: router.Session{Number: uint64(index)}, operation: operation}
+			arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: compiled}
 		}
 		a.admitOperations(now, arrived,
 			func(s *submission) { inFlight = append(inFlight, started{s.arrivalTime, now + 150*time.Millisecond}) },
@@ -38,7 +38,7 @@ func runLoopModel(getCapacity func(now time.Duration) int) (seconds [10]modelSec
 		executedCount, capacity := 0, getCapacity(now)
 		for ; executedCount < capacity && hasWork(); executedCount++ {
 			second.highestLatency, inFlight = max(second.highestLatency, now-inFlight[0].arrivalTime), inFlight[1:]
-			a.finishRequest(operation.GetCost())
+			a.finishRequest(compiled.GetCost())
 		}
 		second.answeredCount += executedCount
 		a.recordStep(now, now+time.Duration(executedCount)*time.Millisecond/time.Duration(capacity), hasWork(), 0)

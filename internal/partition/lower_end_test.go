@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -45,11 +45,11 @@ func TestUnconfirmedLowerEndNeitherHidesNorDeletesAHold(t *testing.T) {
 		{[]string{"KEYS", "hold"}, "*1\r\n$4\r\nhold"},
 		{[]string{"SET", "hold", "2", "NX"}, "$-1"},
 	}
-	replies := make([]chan router.Reply, len(tests))
+	replies := make([]chan operation.Reply, len(tests))
 	for index, test := range tests {
-		operation := compileOperation(t, test.words...)
-		operation.Claims, replies[index] = slotmap.DivideEvenly([]slotmap.PartitionID{0}), make(chan router.Reply, 1)
-		isolated.Submit(router.Session{Number: uint64(index) + 2}, operation, func(reply router.Reply) { replies[index] <- reply })
+		compiled := compileOperation(t, test.words...)
+		compiled.Claims, replies[index] = slotmap.DivideEvenly([]slotmap.PartitionID{0}), make(chan operation.Reply, 1)
+		isolated.Submit(operation.Session{Number: uint64(index) + 2}, compiled, func(reply operation.Reply) { replies[index] <- reply })
 	}
 	waitForReply(t, isolated, ":1", "EXISTS", "marker") // Its barrier follows those of the reads above.
 	monitor.isInformed.Store(true)

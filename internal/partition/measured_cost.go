@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -12,10 +12,10 @@ const (
 	// costUnitDuration is about a replica's CPU time for one key of a small write.
 	costUnitDuration = 10 * time.Microsecond
 	// A connection's credits cover targetStepDelay of execution. With less than a round trip, the replicas would idle between its windows.
-	creditUnitDuration = targetStepDelay / router.MaxCreditCost
+	creditUnitDuration = targetStepDelay / operation.MaxCreditCost
 	// longValueCreditCost is the Reply.Cost of rowformat.LongValueBytes, so that the credits cover 32 MiB.
-	longValueCreditCost = router.MaxCreditCost * rowformat.LongValueBytes / (32 << 20)
-	// unmeasuredScriptCost lets an idle partition start the router.InitialCreditCount scripts of about one connection.
+	longValueCreditCost = operation.MaxCreditCost * rowformat.LongValueBytes / (32 << 20)
+	// unmeasuredScriptCost lets an idle partition start the operation.InitialCreditCount scripts of about one connection.
 	unmeasuredScriptCost = 24
 	// A sample has the weight costSmoothing in the mean of its class. It counts as at most maxCostGrowth times that mean,
 	// since it includes any preemption.
@@ -33,7 +33,7 @@ func (m *measuredCosts) getCost(operation *command.Operation) int {
 	return max(int(m[operation.CostClass])-1, 0)
 }
 
-// recordExecution returns the router.Reply.Cost of an execution of this duration, which is at least 1.
+// recordExecution returns the operation.Reply.Cost of an execution of this duration, which is at least 1.
 func (m *measuredCosts) recordExecution(class command.CostClass, duration time.Duration) int {
 	cost := max(float32(duration)/float32(costUnitDuration), 1)
 	m[class] += costSmoothing * (min(cost, maxCostGrowth*max(m[class], 1)) - m[class])

@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -30,7 +30,7 @@ func TestAdmissionReservesTheMeasuredCostOfAScript(t *testing.T) {
 		durations                []time.Duration
 		minExpected, maxExpected int
 	}{
-		"unmeasured": {nil, router.InitialCreditCount, 2 * router.InitialCreditCount},
+		"unmeasured": {nil, operation.InitialCreditCount, 2 * operation.InitialCreditCount},
 		"short":      {[]time.Duration{short, short}, initialLimit / 2, initialLimit},
 		"preempted":  {[]time.Duration{short, time.Second}, initialLimit / 8, initialLimit},
 		"long":       {[]time.Duration{long, long, long, long, long}, 1, 10},
@@ -52,15 +52,15 @@ func TestScriptThatBecomesLongStallsNoPartition(t *testing.T) {
 		}
 		arrived := make([]submission, initialLimit)
 		for index := range arrived {
-			arrived[index] = submission{session: router.Session{Number: uint64(index)}, operation: short, done: func(router.Reply) {}}
+			arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: short, done: func(operation.Reply) {}}
 			if index%period == 0 {
 				arrived[index].operation = long
 			}
 		}
 		driver.admitOperations(arrived)
 		longCount := (len(arrived) - driver.admission.queue.waitingCount + period - 1) / period
-		if stall := time.Duration(longCount) * longScriptDuration; stall > router.MinExecutionTime {
-			t.Errorf("if 1 of %d scripts is long, the admitted ones can take %v; expected at most %v", period, stall, router.MinExecutionTime)
+		if stall := time.Duration(longCount) * longScriptDuration; stall > operation.MinExecutionTime {
+			t.Errorf("if 1 of %d scripts is long, the admitted ones can take %v; expected at most %v", period, stall, operation.MinExecutionTime)
 		}
 		if reply, _ := driver.options.Machine.Read(order.NewInstant(1), compileOperation(t, "EXISTS", "a").Payload); string(reply) != ":0\r\n" {
 			t.Errorf("EXISTS replies %q before any execution; expected 0", reply)
@@ -73,7 +73,7 @@ func TestReserveIsChargedTheCostThatAStartAdds(t *testing.T) {
 	a.inFlightCost, a.isBehind, a.reservedCost = baselineLimit, true, minLimit
 	arrived, startedCount := make([]submission, 100), 0
 	for index := range arrived {
-		arrived[index] = submission{session: router.Session{Number: uint64(index)}, operation: command.Operation{Slot: uint16(index)}}
+		arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: command.Operation{Slot: uint16(index)}}
 	}
 	a.admitOperations(0, arrived, func(started *submission) { started.cost, startedCount = minLimit, startedCount+1 }, func(*submission) {})
 	if startedCount != 1 {
@@ -96,7 +96,7 @@ func TestSamplingReturnsToItsIntervalAfterAnUnderestimate(t *testing.T) {
 }
 
 func TestReplyHasTheMeasuredCost(t *testing.T) {
-	const valueCost = router.MaxCreditCost / 32
+	const valueCost = operation.MaxCreditCost / 32
 	driver := newUnstartedPartition(t)
 	for index, test := range []struct {
 		result   replica.Result
@@ -104,12 +104,12 @@ func TestReplyHasTheMeasuredCost(t *testing.T) {
 	}{
 		{replica.Result{}, 1},
 		{replica.Result{Usage: replica.Usage{Duration: 100 * creditUnitDuration}}, 100},
-		{replica.Result{Usage: replica.Usage{Duration: time.Minute}}, router.MaxCreditCost},
+		{replica.Result{Usage: replica.Usage{Duration: time.Minute}}, operation.MaxCreditCost},
 		{replica.Result{Usage: replica.Usage{WrittenBytes: rowformat.MaxValueBytes}}, 1 + valueCost},
 		{replica.Result{Reply: make([]byte, rowformat.MaxValueBytes)}, 1 + valueCost},
 	} {
 		var cost uint16
-		driver.finishOperation(&startedOperation{costClass: 1, done: func(reply router.Reply) { cost = reply.Cost }}, test.result)
+		driver.finishOperation(&startedOperation{costClass: 1, done: func(reply operation.Reply) { cost = reply.Cost }}, test.result)
 		if cost != test.expected {
 			t.Errorf("result %d has the cost %d; expected %d", index, cost, test.expected)
 		}

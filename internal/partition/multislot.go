@@ -10,13 +10,13 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // multiSlotState is the part of a Partition for operations on several slots. The zero value is ready for use.
 type multiSlotState struct {
 	watches        map[command.WatchID]readWatch
-	refusals       map[router.Session]*refusedKeys
+	refusals       map[operation.Session]*refusedKeys
 	nextExpiryTime time.Duration
 }
 
@@ -34,24 +34,24 @@ type refusedKeys struct {
 	updateTime time.Duration
 }
 
-var replyWatchStarted = router.NewExecutedReply([]byte(resp.OK))
+var replyWatchStarted = operation.NewExecutedReply([]byte(resp.OK))
 
 func (s *submission) startsWatch() bool {
 	return s.operation.Watch != 0 && s.operation.Kind == command.KindStaleRead
 }
 
 func (p *Partition) startReadWatch(submitted *submission) {
-	operation, m := &submitted.operation, &p.multiSlot
-	p.endReadWatch(operation.Watch) // A router may send a read twice.
-	watch := p.replica.StartReadWatch(replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims})
+	compiled, m := &submitted.operation, &p.multiSlot
+	p.endReadWatch(compiled.Watch) // A router may send a read twice.
+	watch := p.replica.StartReadWatch(replica.Request{Keys: compiled.Keys, Payload: compiled.Payload, Claims: compiled.Claims})
 	if watch == nil {
-		submitted.done(router.ReplyChanged)
+		submitted.done(operation.ReplyChanged)
 		return
 	}
 	if m.watches == nil {
 		m.watches = map[command.WatchID]readWatch{}
 	}
-	m.watches[operation.Watch] = readWatch{watch, p.now.Monotonic}
+	m.watches[compiled.Watch] = readWatch{watch, p.now.Monotonic}
 	submitted.done(replyWatchStarted)
 }
 
@@ -64,7 +64,7 @@ func (p *Partition) endReadWatch(id command.WatchID) (hasChanged bool) {
 
 // checkReadPart makes request, a part of a read of several partitions, reply with ReplyChanged if the other parts may be inconsistent
 // with it. Their partitions' lower ends may not have passed a tombstone of its keys, so it has none unless the router compares that.
-func (p *Partition) checkReadPart(request *replica.Request, watch command.WatchID) {
+func (p *Partition) checkReadPart(started *startedOperation, request *replica.Request, watch command.WatchID) {
 	var observed atomic.Pointer[command.ExpiryBounds]
 	payload, finish := request.Payload, request.Done
 	request.ObserveRows = func() {
@@ -75,7 +75,7 @@ func (p *Partition) checkReadPart(request *replica.Request, watch command.WatchI
 		bounds, isCompared := observed.Load(), watch&command.WatchWithExpiryBounds != 0
 		switch {
 		case p.endReadWatch(watch), bounds == nil, !isCompared && bounds.LatestTombstone != 0:
-			result.Reply = router.ReplyChanged.Data
+			result.Reply, started.reason = operation.ReplyChanged.Data, operation.ReasonChanged
 		case isCompared && len(result.Reply) > 0 && resp.Type(result.Reply[0]) != resp.TypeError:
 			result.Reply = command.AddExpiryBounds(result.Reply, *bounds)
 		}
@@ -100,24 +100,24 @@ func (p *Partition) interceptResult(submitted *submission, finish func(replica.R
 }
 
 // findRefusals returns nil unless session has had a refusal within about the last request timeout.
-func (m *multiSlotState) findRefusals(session router.Session) *refusedKeys {
+func (m *multiSlotState) findRefusals(session operation.Session) *refusedKeys {
 	if len(m.refusals) == 0 {
 		return nil
 	}
 	return m.refusals[session]
 }
 
-func (p *Partition) recordRefusal(session router.Session, operation *command.Operation) {
+func (p *Partition) recordRefusal(session operation.Session, compiled *command.Operation) {
 	m := &p.multiSlot
 	if m.refusals == nil {
-		m.refusals = map[router.Session]*refusedKeys{}
+		m.refusals = map[operation.Session]*refusedKeys{}
 	}
 	if m.refusals[session] == nil {
 		m.refusals[session] = &refusedKeys{keys: map[order.KeyHash]bool{}}
 	}
 	refused := m.refusals[session]
-	refused.hasScript, refused.updateTime = refused.hasScript || operation.HasScript, p.now.Monotonic
-	for _, key := range operation.Keys {
+	refused.hasScript, refused.updateTime = refused.hasScript || compiled.HasScript, p.now.Monotonic
+	for _, key := range compiled.Keys {
 		refused.keys[key] = true
 	}
 }
@@ -146,15 +146,15 @@ func (p *Partition) followsRefusal(submitted *submission) bool {
 
 // expireMultiSlotState removes what no unanswered request can need.
 func (p *Partition) expireMultiSlotState() {
-	m, oldestStartTime := &p.multiSlot, p.now.Monotonic-router.RequestTimeout
+	m, oldestStartTime := &p.multiSlot, p.now.Monotonic-operation.RequestTimeout
 	if p.now.Monotonic < m.nextExpiryTime {
 		return
 	}
-	m.nextExpiryTime = p.now.Monotonic + router.RequestTimeout/4
+	m.nextExpiryTime = p.now.Monotonic + operation.RequestTimeout/4
 	for id, watch := range m.watches {
 		if watch.startTime < oldestStartTime {
 			p.endReadWatch(id)
 		}
 	}
-	maps.DeleteFunc(m.refusals, func(_ router.Session, refused *refusedKeys) bool { return refused.updateTime < oldestStartTime })
+	maps.DeleteFunc(m.refusals, func(_ operation.Session, refused *refusedKeys) bool { return refused.updateTime < oldestStartTime })
 }

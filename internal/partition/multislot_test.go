@@ -9,7 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -21,10 +21,10 @@ func newPartChecker(t *testing.T, p *Partition) func(kind command.Kind, watch co
 		t.Helper()
 		part := compileOperation(t, "EXISTS", "a")
 		part.Kind, part.Watch, part.Claims = kind, watch, slotmap.Table{{First: part.Slot, Last: part.Slot, Version: 1}}
-		var reply router.Reply
+		var reply operation.Reply
 		testutil.WaitUntil(t, "the replica serves", func() bool {
-			replies := make(chan router.Reply, 1)
-			p.Submit(router.Session{Number: 1}, part, func(reply router.Reply) { replies <- reply })
+			replies := make(chan operation.Reply, 1)
+			p.Submit(operation.Session{Number: 1}, part, func(reply operation.Reply) { replies <- reply })
 			reply = testutil.ReceiveValue(t, replies)
 			return reply.Outcome == replica.OutcomeExecuted
 		})
@@ -46,8 +46,8 @@ func startWithRecord(t *testing.T, stored *rowformat.Record) *Partition {
 	write, err := command.CompileRows([]rowformat.Row{pause, record}, command.RowOptions{})
 	testutil.RequireNoError(t, err)
 	testutil.WaitUntil(t, "the rows are stored", func() bool {
-		replies := make(chan router.Reply, 1)
-		p.Submit(router.Session{Number: 1}, write, func(reply router.Reply) { replies <- reply })
+		replies := make(chan operation.Reply, 1)
+		p.Submit(operation.Session{Number: 1}, write, func(reply operation.Reply) { replies <- reply })
 		return testutil.ReceiveValue(t, replies).Outcome == replica.OutcomeExecuted
 	})
 	return p
@@ -56,7 +56,7 @@ func startWithRecord(t *testing.T, stored *rowformat.Record) *Partition {
 func TestPartOfReadIsRefusedIfAKeyHasExpiredRecently(t *testing.T) {
 	expectReply := newPartChecker(t, startWithRecord(t, &rowformat.Record{Tombstone: order.Milliseconds(time.Now().UnixMilli() - 1000)}))
 	expectReply(command.KindStaleRead, 2, "+OK\r\n")
-	expectReply(command.KindRead, 2, string(router.ReplyChanged.Data))
+	expectReply(command.KindRead, 2, string(operation.ReplyChanged.Data))
 }
 
 func TestPartOfReadReportsItsExpiryBounds(t *testing.T) {
@@ -71,7 +71,7 @@ func TestPartOfReadReportsItsExpiryBounds(t *testing.T) {
 func TestPartOfReadIsRefusedUnlessItsKeysAreKnownToBeUnchanged(t *testing.T) {
 	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
 	waitForReply(t, p, "+OK", "SET", "a", "1")
-	expectReply, changed := newPartChecker(t, p), string(router.ReplyChanged.Data)
+	expectReply, changed := newPartChecker(t, p), string(operation.ReplyChanged.Data)
 	expectReply(command.KindStaleRead, 2, "+OK\r\n")
 	expectReply(command.KindStaleRead, 3, "+OK\r\n")
 	waitForReply(t, p, "+OK", "SET", "b", "1")

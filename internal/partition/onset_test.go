@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -15,8 +15,8 @@ import (
 func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
 	m := clusterModel{offeredRate: 32_000, capacity: 500}
 	m.runModel()
-	if highest := slices.Max(m.latencies[0]); highest > router.RequestTimeout {
-		t.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, router.RequestTimeout)
+	if highest := slices.Max(m.latencies[0]); highest > operation.RequestTimeout {
+		t.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, operation.RequestTimeout)
 	}
 }
 
@@ -25,8 +25,8 @@ func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
 	m := clusterModel{offeredRate: 32_000, capacity: 200}
 	m.runModel()
 	knownissue.ExpectFailure(t, func() error {
-		if highest := slices.Max(m.latencies[0]); highest > router.RequestTimeout {
-			return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, router.RequestTimeout)
+		if highest := slices.Max(m.latencies[0]); highest > operation.RequestTimeout {
+			return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, operation.RequestTimeout)
 		}
 		return nil
 	})

@@ -13,10 +13,10 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -45,18 +45,18 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 	for index := range 8 { // The hash of the counter is below that of the key in some of the cases.
 		key, counter := fmt.Sprintf("{%d}:seat", index), fmt.Sprintf("{%d}:quota", index)
 		for _, words := range [][]string{{"SET", key, "held", "EX", "1"}, {"ONEXPIRE", key, counter, "1"}} {
-			operation := compileOperation(t, words...)
+			compiled := compileOperation(t, words...)
 			position.Timestamp++
-			stateMachine.Execute(position, operation.Keys, operation.Payload, false)
+			stateMachine.Execute(position, compiled.Keys, compiled.Payload, false)
 		}
-		operation := compileOperation(t, "DEL", key, key) // A repeated key leaves spare capacity in Keys.
-		if hidden := stateMachine.DryRunWrite(driver.interval.Earliest, operation.Payload).UndeclaredKeys; len(hidden) != 1 {
+		compiled := compileOperation(t, "DEL", key, key) // A repeated key leaves spare capacity in Keys.
+		if hidden := stateMachine.DryRunWrite(driver.interval.Earliest, compiled.Payload).UndeclaredKeys; len(hidden) != 1 {
 			t.Fatalf("key %s has the hidden keys %x; expected its counter", key, hidden)
 		}
-		expected := slices.Clone(operation.Keys)
-		driver.startOperation(&submission{operation: operation, done: func(router.Reply) {}})
-		if !slices.Equal(operation.Keys, expected) {
-			t.Errorf("the caller's Keys for %s are %x; expected %x", key, operation.Keys, expected)
+		expected := slices.Clone(compiled.Keys)
+		driver.startOperation(&submission{operation: compiled, done: func(operation.Reply) {}})
+		if !slices.Equal(compiled.Keys, expected) {
+			t.Errorf("the caller's Keys for %s are %x; expected %x", key, compiled.Keys, expected)
 		}
 	}
 }
@@ -71,13 +71,13 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	driver.admission.recordShedding(driver.now.Monotonic)
 	queueLength := driver.admission.getQueueLength(driver.now.Monotonic)
 	var replies []string
-	for _, operation := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slots, Attempt: 1}, nil)) {
-		driver.Submit(router.Session{}, operation, func(reply router.Reply) { replies = append(replies, string(reply.Data)) })
+	for _, compiled := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slots, Attempt: 1}, nil)) {
+		driver.Submit(operation.Session{}, compiled, func(reply operation.Reply) { replies = append(replies, string(reply.Data)) })
 	}
 	var batch inputs
 	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes, true)
 	driver.startOperations(batch.submissions)
-	if expected := []string{string(router.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
+	if expected := []string{string(operation.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}
 	if waitingCount, availableCost := driver.admission.queue.waitingCount, driver.admission.getAvailableCost(); waitingCount != queueLength || availableCost >= 0 {
@@ -92,8 +92,8 @@ func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
 		driver.isServing.Store(isServing)
 		read := compileOperation(t, "STALEGET", "key")
 		var reply string
-		driver.startOperations([]submission{{operation: read, done: func(received router.Reply) { reply = string(received.Data) }}})
-		isRefused, isStarted := reply == string(router.ReplyNoQuorum.Data), reply == "" && driver.admission.inFlightCost > 0
+		driver.startOperations([]submission{{operation: read, done: func(received operation.Reply) { reply = string(received.Data) }}})
+		isRefused, isStarted := reply == string(operation.ReplyNoQuorum.Data), reply == "" && driver.admission.inFlightCost > 0
 		if isRefused == isServing || isStarted != isServing {
 			t.Errorf("with isServing %t, the reply is %q and isStarted is %t", isServing, reply, isStarted)
 		}
@@ -106,12 +106,12 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 	timeout, answeredCount := replica.NewLimits(time.Millisecond).RequestTimeout, 0
 	submitWrites := func(session uint64, count int) {
 		arrivalTime := driver.now.Monotonic
-		done := func(router.Reply) {
+		done := func(operation.Reply) {
 			if answeredCount++; driver.now.Monotonic > arrivalTime+timeout+stepGap {
 				t.Errorf("a write of session %d was answered after %v; expected %v", session, driver.now.Monotonic-arrivalTime, timeout)
 			}
 		}
-		driver.startOperations(slices.Repeat([]submission{{session: router.Session{Number: session}, operation: write, deadline: arrivalTime + timeout, done: done}}, count))
+		driver.startOperations(slices.Repeat([]submission{{session: operation.Session{Number: session}, operation: write, deadline: arrivalTime + timeout, done: done}}, count))
 	}
 	write.Claims, driver.admission.inFlightCost = slotmap.Table{{Version: 1}}, driver.admission.getLimit()
 	submitWrites(1, quantum+1)
@@ -132,13 +132,13 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 func TestWriteIsRefusedOnceItIsTooLateToStart(t *testing.T) {
 	for _, inFlightCost := range []int{0, baselineLimit} {
 		driver, write := newUnstartedPartition(t), compileOperation(t, "SET", "key", "value")
-		write.Claims, write.Deadline = slotmap.Table{{Version: 1}}, driver.start.Add(router.MinExecutionTime)
+		write.Claims, write.Deadline = slotmap.Table{{Version: 1}}, driver.start.Add(operation.MinExecutionTime)
 		driver.admission.inFlightCost = inFlightCost
 		var reply string
-		driver.Submit(router.Session{}, write, func(received router.Reply) { reply = string(received.Data) })
+		driver.Submit(operation.Session{}, write, func(received operation.Reply) { reply = string(received.Data) })
 		driver.startOperations(driver.inbox.queued.submissions)
 		driver.now.Monotonic += expiryInterval
-		if driver.startOperations(nil); reply != string(router.ReplyOverloaded.Data) || driver.admission.inFlightCost != inFlightCost {
+		if driver.startOperations(nil); reply != string(operation.ReplyOverloaded.Data) || driver.admission.inFlightCost != inFlightCost {
 			t.Errorf("with a cost of %d in flight, the reply is %q and the cost is %d", inFlightCost, reply, driver.admission.inFlightCost)
 		}
 	}
@@ -148,7 +148,7 @@ func TestStaleReadBypassesFullAdmissionQueue(t *testing.T) {
 	driver := newUnstartedPartition(t)
 	driver.admission.inFlightCost = driver.admission.getLimit()
 	read, isAnswered := compileOperation(t, "STALEGET", "key"), false
-	driver.startOperations([]submission{{operation: read, done: func(router.Reply) { isAnswered = true }}})
+	driver.startOperations([]submission{{operation: read, done: func(operation.Reply) { isAnswered = true }}})
 	if !isAnswered || driver.admission.queue.waitingCount != 0 {
 		t.Errorf("isAnswered is %t, and %d operations wait; expected true and none", isAnswered, driver.admission.queue.waitingCount)
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // The replica has no quorum, so it answers each operation as soon as that starts.
@@ -15,7 +15,7 @@ func TestOperationsStartDuringABatchUntilOneNeedsTheMachine(t *testing.T) {
 	driver.takeMachine(false, false)
 	var started []string
 	startCommand := func(name string, followsLargeBatch bool) {
-		driver.startArrivals([]submission{{operation: compileOperation(t, name, "key"), done: func(router.Reply) { started = append(started, name) }}}, followsLargeBatch)
+		driver.startArrivals([]submission{{operation: compileOperation(t, name, "key"), done: func(operation.Reply) { started = append(started, name) }}}, followsLargeBatch)
 	}
 	driver.executor.isBusy = true
 	expected := []string{"INCR", "GET", "STALEGET", "DECR", "DEL"}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -15,11 +15,11 @@ func TestSaturatedReplicaReportsOverloadUnlessItsPeersAreSilent(t *testing.T) {
 	const now = time.Minute
 	for name, test := range map[string]struct {
 		stepDuration, silence time.Duration
-		expected              router.Reply
+		expected              operation.Reply
 	}{
-		"saturated":         {time.Second, 0, router.ReplyOverloaded},
-		"idle":              {0, 0, router.ReplyNoQuorum},
-		"saturated and cut": {time.Second, 2 * time.Second, router.ReplyNoQuorum},
+		"saturated":         {time.Second, 0, operation.ReplyOverloaded},
+		"idle":              {0, 0, operation.ReplyNoQuorum},
+		"saturated and cut": {time.Second, 2 * time.Second, operation.ReplyNoQuorum},
 	} {
 		replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
 		p := replicas[0]
@@ -28,8 +28,8 @@ func TestSaturatedReplicaReportsOverloadUnlessItsPeersAreSilent(t *testing.T) {
 		p.now.Monotonic = now
 		p.admission.recordStep(now-test.stepDuration, now, false, 0)
 		p.admission.adjustLimit(false, p.replica.ShareStepDelay, p.replica.GetLinkDelay)
-		var actual router.Reply
-		p.startOperations([]submission{{operation: compileOperation(t, "SET", "key", "value"), done: func(reply router.Reply) { actual = reply }}})
+		var actual operation.Reply
+		p.startOperations([]submission{{operation: compileOperation(t, "SET", "key", "value"), done: func(reply operation.Reply) { actual = reply }}})
 		if actual.Outcome != test.expected.Outcome {
 			t.Errorf("%s: the outcome is %d; expected %d", name, actual.Outcome, test.expected.Outcome)
 		}

@@ -6,15 +6,15 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
 // It omits the keys that had expired at expiryTime, or that tombstone expires unless it is beyond the upper end.
 // command.ReadPartitionListing can refuse instead. A reply with keys has passed command.AddExpiryBounds.
-func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, tombstone order.Milliseconds, payload []byte) router.Reply {
+func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime order.Timestamp, tombstone order.Milliseconds, payload []byte) operation.Reply {
 	if configuration := p.GetStatus().Configuration; configuration.IsRestoring() || configuration.IsRestoreUnknown() {
-		return router.ReplyRestoring
+		return operation.ReplyRestoring
 	}
 	select {
 	case p.backgroundReads.scanSemaphore <- struct{}{}:

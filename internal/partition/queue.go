@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // sessionQueue holds the waiting operations of one session, in order of arrival. It is never empty.
 type sessionQueue struct {
-	session router.Session
+	session operation.Session
 	waiting []submission
 	deficit int
 }
@@ -54,13 +54,13 @@ func (s *slotQueue) selectSession(now time.Duration) *sessionQueue {
 // fairQueue serves slots by deficit round robin, and the sessions of each slot likewise. So neither many connections on one
 // slot nor a deep pipeline delay the others. A session's operations stay in order, so it waits at one slot at a time.
 type fairQueue struct {
-	sessions     map[router.Session]*sessionQueue
+	sessions     map[operation.Session]*sessionQueue
 	slots        map[uint16]*slotQueue
 	round        []*slotQueue // in order of service
 	waitingCount int
 }
 
-func (f *fairQueue) hasSession(session router.Session) bool {
+func (f *fairQueue) hasSession(session operation.Session) bool {
 	return f.waitingCount > 0 && f.sessions[session] != nil
 }
 
@@ -88,7 +88,7 @@ func (f *fairQueue) pushSubmission(submitted *submission) {
 		return
 	}
 	if f.sessions == nil {
-		f.sessions, f.slots = map[router.Session]*sessionQueue{}, map[uint16]*slotQueue{}
+		f.sessions, f.slots = map[operation.Session]*sessionQueue{}, map[uint16]*slotQueue{}
 	}
 	q := &sessionQueue{session: submitted.session, waiting: []submission{*submitted}, deficit: quantum}
 	f.sessions[q.session] = q

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
@@ -14,7 +14,7 @@ func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
 	var queue fairQueue
 	startedCount := 0
 	for now := time.Duration(0); now < queueDelay+maxAdmissionWait/2; now += stepDuration {
-		queue.pushSubmission(&submission{session: router.Session{Number: 1 + uint64(now)}, arrivalTime: now, cost: 1})
+		queue.pushSubmission(&submission{session: operation.Session{Number: 1 + uint64(now)}, arrivalTime: now, cost: 1})
 		if now == queueDelay {
 			queue.pushSubmission(&submission{arrivalTime: now, cost: 60})
 			queue.pushSubmission(&submission{arrivalTime: now, cost: 1})
@@ -50,7 +50,7 @@ func TestSessionOnQuietSlotsHasTheShareOfAHotSlotsCrowd(t *testing.T) {
 	const length, quietCount = 1000, 400
 	var queue fairQueue
 	for number := range uint64(length) {
-		queue.pushSubmission(&submission{session: router.Session{Number: 1 + number}, cost: 1})
+		queue.pushSubmission(&submission{session: operation.Session{Number: 1 + number}, cost: 1})
 	}
 	for slot := range uint16(quietCount) {
 		quiet := &submission{operation: command.Operation{Slot: 1 + slot}, cost: 1}

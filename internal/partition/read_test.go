@@ -9,7 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -30,10 +30,10 @@ func TestLongKeyCountRunsOffTheLoop(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	count := parts[0]
 	count.Claims = table[:1]
-	var reply router.Reply
+	var reply operation.Reply
 	testutil.WaitUntil(t, "DBSIZE is executed", func() bool {
-		replies := make(chan router.Reply, 1)
-		p.Submit(router.Session{Number: 1}, count, func(reply router.Reply) { replies <- reply })
+		replies := make(chan operation.Reply, 1)
+		p.Submit(operation.Session{Number: 1}, count, func(reply operation.Reply) { replies <- reply })
 		reply = testutil.ReceiveValue(t, replies)
 		return reply.Outcome == replica.OutcomeExecuted
 	})

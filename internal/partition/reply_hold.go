@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // This file withholds the replies that could reveal a write above a cut, until every partition has passed that cut. A client's
@@ -40,8 +40,8 @@ type replyHold struct {
 type heldReply struct {
 	// executedTimestamp is the highest that the replica had executed.
 	executedTimestamp order.Timestamp
-	done              func(router.Reply)
-	reply             router.Reply
+	done              func(operation.Reply)
+	reply             operation.Reply
 }
 
 // HoldReplies withholds the replies that follow an execution above timestamp, until ReleaseReplies or for maxReplyHold.
@@ -83,7 +83,7 @@ func (p *Partition) HasHoldTimedOut(id PinID) bool {
 }
 
 // deliverReply calls done with the reply of an executed operation, now or after the holds that cover it.
-func (p *Partition) deliverReply(done func(router.Reply), reply router.Reply) {
+func (p *Partition) deliverReply(done func(operation.Reply), reply operation.Reply) {
 	h := &p.replyHolds
 	if len(h.holds) == 0 || !h.activateHolds(p.replica.GetExecutedTimestamp()) {
 		done(reply)

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -23,7 +23,7 @@ func TestRestoringPartitionRefusesClients(t *testing.T) {
 	}
 	setPhase(1)
 	for _, line := range []string{"SET seat ann", "GET seat", "STALEGET seat", "STALEGET " + strings.Repeat("k", minBackgroundReadBytes)} {
-		waitForReply(t, replicas[1], strings.TrimSpace(string(router.ReplyRestoring.Data)), strings.Fields(line)...)
+		waitForReply(t, replicas[1], strings.TrimSpace(string(operation.ReplyRestoring.Data)), strings.Fields(line)...)
 	}
 	setPhase(2)
 	waitForReply(t, replicas[1], ":0", "EXISTS", "seat")

@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -21,9 +21,9 @@ func (s cancelableSnapshot) Scan(from, to []byte, visit func(storageKey, value [
 }
 
 // interceptLongScan returns the done of a partition read. It repeats a KEYS, or a DBSIZE that has too many rows for the loop, on another goroutine.
-func (p *Partition) interceptLongScan(read submission) func(router.Reply) {
+func (p *Partition) interceptLongScan(read submission) func(operation.Reply) {
 	now := p.interval
-	return func(reply router.Reply) {
+	return func(reply operation.Reply) {
 		if string(reply.Data) == command.ReplyLongScan {
 			go func() { read.done(p.readSnapshot(&read, now)) }()
 		} else {
@@ -33,10 +33,10 @@ func (p *Partition) interceptLongScan(read submission) func(router.Reply) {
 }
 
 // readSnapshot reads a checkpoint that is no older than the read's barrier. It checks the claims again, since the slots may have left meanwhile.
-func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Reply {
+func (p *Partition) readSnapshot(read *submission, now order.Interval) operation.Reply {
 	deadline := read.operation.Deadline
 	if deadline.IsZero() {
-		deadline = p.start.Add(read.arrivalTime + router.RequestTimeout)
+		deadline = p.start.Add(read.arrivalTime + operation.RequestTimeout)
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
@@ -46,7 +46,7 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Re
 	case <-ctx.Done():
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
-	var movedReply *router.Reply
+	var movedReply *operation.Reply
 	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
 		if p.replica.CheckClaims(read.operation.Claims, true) != replica.ClaimValid {
 			movedReply = new(p.getRefusal(replica.OutcomeMoved))
@@ -66,7 +66,7 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) router.Re
 }
 
 // scanSnapshot runs a KEYS or DBSIZE by readRows. The caller holds scanSemaphore.
-func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Snapshot, now order.Interval, readRows func(command.KeyCounter, order.Interval) []byte) router.Reply {
+func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Snapshot, now order.Interval, readRows func(command.KeyCounter, order.Interval) []byte) operation.Reply {
 	earliest, err := p.options.Monitor.WaitForLowerEnd(ctx)
 	if err != nil {
 		return p.getRefusal(replica.OutcomeNoQuorum)
@@ -76,5 +76,5 @@ func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Sna
 	if ctx.Err() != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
-	return router.NewExecutedReply(reply)
+	return operation.NewExecutedReply(reply)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
@@ -51,28 +51,28 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 // is too stale, as shortly after a restart, or for a key that is blocked or that only an unconfirmed lower end expires.
 // The read must then run as a linearizable one.
 func (p *Partition) startStaleRead(submitted *submission) bool {
-	operation := &submitted.operation
+	compiled := &submitted.operation
 	// Only the stable position has a state of several keys on which all replicas agree.
-	through, hasSeveralKeys := order.Position{Epoch: math.MaxUint64}, len(operation.Keys) > 1
+	through, hasSeveralKeys := order.Position{Epoch: math.MaxUint64}, len(compiled.Keys) > 1
 	if hasSeveralKeys {
 		through = p.replica.GetStaleReadPosition()
 	}
 	isTooStale := p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
-	if p.replica.CheckClaims(operation.Claims, hasSeveralKeys) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
-		isTooStale && p.isServing.Load() || p.replica.IsBlocked(operation.Keys, operation.Payload) {
+	if p.replica.CheckClaims(compiled.Claims, hasSeveralKeys) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
+		isTooStale && p.isServing.Load() || p.replica.IsBlocked(compiled.Keys, compiled.Payload) {
 		return false
 	}
-	sampleWeight := p.countStart(operation)
+	sampleWeight := p.countStart(compiled)
 	switch {
 	case isTooStale:
 		submitted.done(p.getRefusal(replica.OutcomeNoQuorum))
-	case p.interval.IsEarliestUnconfirmed || !p.isLargeRead(operation) || !p.startBackgroundRead(*operation, through, sampleWeight, submitted.done):
-		reply := p.options.Machine.ReadThrough(through, p.interval, operation.Payload)
+	case p.interval.IsEarliestUnconfirmed || !p.isLargeRead(compiled) || !p.startBackgroundRead(*compiled, through, sampleWeight, submitted.done):
+		reply := p.options.Machine.ReadThrough(through, p.interval, compiled.Payload)
 		if reply == nil {
 			return false
 		}
-		p.sampleKeys(keySample{operation.Payload, sampleWeight})
-		submitted.done(router.NewExecutedReply(reply))
+		p.sampleKeys(keySample{compiled.Payload, sampleWeight})
+		submitted.done(operation.NewExecutedReply(reply))
 	}
 	return true
 }
@@ -100,19 +100,19 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 	return linearizable
 }
 
-func (p *Partition) startBackgroundRead(operation command.Operation, through order.Position, sampleWeight int, done func(router.Reply)) (isStarted bool) {
+func (p *Partition) startBackgroundRead(compiled command.Operation, through order.Position, sampleWeight int, done func(operation.Reply)) (isStarted bool) {
 	runningCount := &p.backgroundReads.runningCount
 	runningCount.Add(1)
-	isStarted = p.options.Machine.ReadInBackground(through, p.interval, operation.Payload, operation.Claims, func(reply []byte) {
-		p.sampleKeys(keySample{operation.Payload, sampleWeight})
+	isStarted = p.options.Machine.ReadInBackground(through, p.interval, compiled.Payload, compiled.Claims, func(reply []byte) {
+		p.sampleKeys(keySample{compiled.Payload, sampleWeight})
 		if runningCount.Add(-1) == maxBackgroundReads-1 {
 			p.inbox.wakeLoop()
 		}
 		if reply == nil { // Only the loop could start a linearizable read instead.
-			done(router.ReplyNoQuorum)
+			done(operation.ReplyNoQuorum)
 			return
 		}
-		done(router.NewExecutedReply(reply))
+		done(operation.NewExecutedReply(reply))
 	})
 	if !isStarted {
 		runningCount.Add(-1)

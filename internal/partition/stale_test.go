@@ -8,7 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
@@ -17,7 +17,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	var replies [][]byte
 	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
 	for range 2 {
-		driver.startOperations([]submission{{operation: read, done: func(reply router.Reply) { replies = append(replies, reply.Data) }}})
+		driver.startOperations([]submission{{operation: read, done: func(reply operation.Reply) { replies = append(replies, reply.Data) }}})
 		driver.now.Monotonic += maxAdmissionWait
 	}
 	if len(replies) != 0 {
@@ -25,7 +25,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	}
 	driver.backgroundReads.runningCount.Store(0)
 	driver.startOperations(nil)
-	if expected := [][]byte{router.ReplyOverloaded.Data, router.ReplyNoQuorum.Data}; !slices.EqualFunc(replies, expected, bytes.Equal) {
+	if expected := [][]byte{operation.ReplyOverloaded.Data, operation.ReplyNoQuorum.Data}; !slices.EqualFunc(replies, expected, bytes.Equal) {
 		t.Errorf("the replies are %q; expected %q", replies, expected)
 	}
 }
@@ -47,8 +47,8 @@ func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
 		var startedNames []string
 		buildSubmission := func(name string, sessionNumber uint64, words ...string) submission {
 			return submission{
-				session: router.Session{Number: sessionNumber}, operation: compileOperation(t, words...),
-				done: func(router.Reply) { startedNames = append(startedNames, name) },
+				session: operation.Session{Number: sessionNumber}, operation: compileOperation(t, words...),
+				done: func(operation.Reply) { startedNames = append(startedNames, name) },
 			}
 		}
 		largeRead := append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)
@@ -76,9 +76,9 @@ func TestLargeStaleReadKeepsSessionOrderAsLinearizableRead(t *testing.T) {
 	read.Claims = slotmap.Table{{Version: 1}}
 	var arrived []submission
 	var startedIndexes []int
-	for index, operation := range []command.Operation{write, read, write} {
+	for index, compiled := range []command.Operation{write, read, write} {
 		arrived = append(arrived, submission{
-			session: router.Session{Number: 1}, operation: operation, done: func(router.Reply) { startedIndexes = append(startedIndexes, index) },
+			session: operation.Session{Number: 1}, operation: compiled, done: func(operation.Reply) { startedIndexes = append(startedIndexes, index) },
 		})
 	}
 	driver.startOperations(arrived)
@@ -92,7 +92,7 @@ func TestQueueTakesAsManySmallStaleReadsAsTheInbox(t *testing.T) {
 	driver := newUnstartedPartition(t)
 	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
 	replyCount := 0
-	read := submission{operation: compileOperation(t, "STALEGET", "key"), done: func(router.Reply) { replyCount++ }}
+	read := submission{operation: compileOperation(t, "STALEGET", "key"), done: func(operation.Reply) { replyCount++ }}
 	arrived := slices.Repeat([]submission{read}, maxQueuedSubmissions+1)
 	arrived[0].operation = compileOperation(t, append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)...)
 	if driver.startOperations(arrived); replyCount != 1 {

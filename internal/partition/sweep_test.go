@@ -20,10 +20,10 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -88,9 +88,9 @@ func runReplicas(t *testing.T, replicas []*Partition) []*Partition {
 func waitForReply(t *testing.T, p *Partition, expected string, words ...string) {
 	t.Helper()
 	testutil.WaitUntil(t, strings.Join(words, " ")+" replies "+expected, func() bool {
-		operation, replies := compileOperation(t, words...), make(chan string, 1)
-		operation.Claims = slotmap.DivideEvenly([]slotmap.PartitionID{0})
-		p.Submit(router.Session{Number: 1}, operation, func(reply router.Reply) { replies <- string(reply.Data) })
+		compiled, replies := compileOperation(t, words...), make(chan string, 1)
+		compiled.Claims = slotmap.DivideEvenly([]slotmap.PartitionID{0})
+		p.Submit(operation.Session{Number: 1}, compiled, func(reply operation.Reply) { replies <- string(reply.Data) })
 		return testutil.ReceiveValue(t, replies) == expected+"\r\n"
 	})
 }

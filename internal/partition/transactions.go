@@ -10,7 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -32,8 +32,8 @@ func (p *Partition) deliverMessage(received receivedMessage) error {
 }
 
 // interceptRefusal returns a replacement for done that tells the partners if their transaction cannot succeed, so that they need no timeout.
-func (p *Partition) interceptRefusal(participation *command.Participation, done func(router.Reply)) func(router.Reply) {
-	return func(reply router.Reply) {
+func (p *Partition) interceptRefusal(participation *command.Participation, done func(operation.Reply)) func(operation.Reply) {
+	return func(reply operation.Reply) {
 		for _, partner := range participation.Partitions {
 			if reply.Outcome != replica.OutcomeExecuted && partner != p.options.ID {
 				p.options.SendExchange(partner, p.options.Site, replica.EncodeRefusal(participation.TransactionID, reply.Outcome))

@@ -5,18 +5,18 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // unsyncedReply answers a write that a salvage could lack until requiredInput is synced (rule X25).
 type unsyncedReply struct {
 	requiredInput replica.InputNumber
-	done          func(router.Reply)
-	reply         router.Reply
+	done          func(operation.Reply)
+	reply         operation.Reply
 }
 
 // deliverAfterSync calls deliverReply, now or once requiredInput is synced.
-func (p *Partition) deliverAfterSync(requiredInput replica.InputNumber, done func(router.Reply), reply router.Reply) {
+func (p *Partition) deliverAfterSync(requiredInput replica.InputNumber, done func(operation.Reply), reply operation.Reply) {
 	if p.replica.IsInputSynced(requiredInput) {
 		p.deliverReply(done, reply)
 		return

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
@@ -183,10 +184,10 @@ func (s *Server) readListingParts(
 			request := pinnedListing{name, part.Payload, time.Until(deadline), pinned.expiryTime, tombstone}
 			var err error
 			if replies[index], err = rpc.CallNode[[]byte](ctx, s.Calls, pinned.nodes[part.Partition], methodListPinnedKeys, request); err != nil {
-				replies[index] = router.ReplyNoQuorum.Data
+				replies[index] = operation.ReplyNoQuorum.Data
 			}
 			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-				replies[index] = router.ReplyOverloaded.Data
+				replies[index] = operation.ReplyOverloaded.Data
 			}
 		})
 	}

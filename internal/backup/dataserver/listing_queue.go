@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // maxListingCutCount bounds the cuts that a node takes at once. The listings that wait meanwhile share the next one.
@@ -38,11 +38,11 @@ type listingQueue struct {
 }
 
 // SubmitListing answers an operation for which ListsAllSlots holds. It never blocks, and calls done once, by the operation's deadline.
-func (s *Server) SubmitListing(operation command.Operation, done func(reply []byte)) {
+func (s *Server) SubmitListing(compiled command.Operation, done func(reply []byte)) {
 	var once sync.Once
 	sendReply := func(reply []byte) { once.Do(func() { done(reply) }) }
-	timeout := time.AfterFunc(time.Until(operation.Deadline), func() { sendReply(router.ReplyNoQuorum.Data) })
-	s.enqueueListing(queuedListing{operation, func(reply []byte) {
+	timeout := time.AfterFunc(time.Until(compiled.Deadline), func() { sendReply(operation.ReplyNoQuorum.Data) })
+	s.enqueueListing(queuedListing{compiled, func(reply []byte) {
 		timeout.Stop()
 		sendReply(reply)
 	}})
@@ -63,10 +63,10 @@ func (s *Server) enqueueListing(listing queuedListing) {
 	}
 }
 
-// finishListingAttempt sends reply, unless it is router.ReplyNoQuorum and there is time for another cut. No replica
+// finishListingAttempt sends reply, unless it is operation.ReplyNoQuorum and there is time for another cut. No replica
 // serves during some changes of the live sites, and the router also waits for one until MinExecutionTime before the deadline.
 func (s *Server) finishListingAttempt(listing queuedListing, reply []byte) {
-	if s.listings.recordAttempt(bytes.Equal(reply, router.ReplyNoQuorum.Data)) && time.Until(listing.operation.Deadline) > router.MinExecutionTime+listingRetryInterval {
+	if s.listings.recordAttempt(bytes.Equal(reply, operation.ReplyNoQuorum.Data)) && time.Until(listing.operation.Deadline) > operation.MinExecutionTime+listingRetryInterval {
 		time.AfterFunc(listingRetryInterval, func() { s.enqueueListing(listing) })
 	} else {
 		listing.sendReply(reply)
@@ -83,7 +83,7 @@ func (q *listingQueue) recordAttempt(hasFailed bool) (isRecentFailure bool) {
 	} else if q.failureStart.IsZero() {
 		q.failureStart = time.Now()
 	}
-	return hasFailed && time.Since(q.failureStart) < router.RequestTimeout-router.MinExecutionTime
+	return hasFailed && time.Since(q.failureStart) < operation.RequestTimeout-operation.MinExecutionTime
 }
 
 // takeBatch ends the calling worker if it returns no listing.
@@ -104,7 +104,7 @@ func (s *Server) answerListings(batch []queuedListing) {
 	pinned, err := s.pinListingCut(ctx)
 	if err != nil {
 		for _, listing := range batch {
-			s.finishListingAttempt(listing, router.ReplyNoQuorum.Data)
+			s.finishListingAttempt(listing, operation.ReplyNoQuorum.Data)
 		}
 		return
 	}

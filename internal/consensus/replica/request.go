@@ -284,7 +284,7 @@ func (r *Replica) resolveAttempts(proposals []*proposal, state proposalState) {
 // resolveAttempt finishes q, or has it proposed again, now that its attempt has reached state.
 func (r *Replica) resolveAttempt(q *request, state proposalState) {
 	if state == stateExecuted || state == stateRestored {
-		q.deliverResult(q.getTimeoutOutcome(), nil)
+		q.deliverResult(q.getTimeoutOutcome(OutcomeNoQuorum), nil)
 		q.attempt.request, q.attempt = nil, nil
 		r.finishRequest(q)
 		return
@@ -321,10 +321,18 @@ func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	}
 }
 
-// getTimeoutOutcome returns the outcome of q if it has no result (rule 7).
-func (q *request) getTimeoutOutcome() Outcome {
+// getTimeoutOutcome returns the outcome of q if it has no result: refusal, unless it may take effect (rule 7).
+func (q *request) getTimeoutOutcome(refusal Outcome) Outcome {
 	if q.attempt != nil && !q.IsRead {
 		return OutcomeUnknown
+	}
+	return refusal
+}
+
+// explainTimeout returns the refusal that names the cause of q's timeout.
+func (r *Replica) explainTimeout(q *request) Outcome {
+	if (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q) || q.hasAwaitedClaim) && r.links.hasQuorum() {
+		return OutcomeOverloaded
 	}
 	return OutcomeNoQuorum
 }
@@ -343,10 +351,7 @@ func (r *Replica) finishRequest(q *request) {
 // expireRequests answers the requests whose deadline has passed.
 func (r *Replica) expireRequests() {
 	for q := r.requests.popExpired(r.now.Monotonic); q != nil; q = r.requests.popExpired(r.now.Monotonic) {
-		outcome := q.getTimeoutOutcome()
-		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused() || r.isQueuedBehindPieces(q) || q.hasAwaitedClaim) && r.links.hasQuorum() {
-			outcome = OutcomeOverloaded
-		}
+		outcome := q.getTimeoutOutcome(r.explainTimeout(q))
 		if outcome == OutcomeUnknown && q.attempt.state != stateUndecided && q.deadline < q.Deadline {
 			// A committed write only waits for its turn, so it gets all of its client's time. deadlineTimestamp allows no further attempt.
 			q.deadline = q.Deadline

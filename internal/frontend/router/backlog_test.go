@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // changeFallbackRouteOfBacklog makes a paced pipeline change to a second fallback route after waitDuration, and checks that it stays paced.
@@ -38,14 +39,14 @@ func TestBacklogStaysPacedOnItsNextFallbackRoute(t *testing.T) {
 
 // The backlog reaches the second fallback route shortly before its start deadline.
 func TestLateBacklogIsNotSentAtOnceOnItsNextFallbackRoute(t *testing.T) {
-	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
+	for waitDuration := time.Second; waitDuration < operation.RequestTimeout-operation.MinExecutionTime; waitDuration += tickInterval {
 		changeFallbackRouteOfBacklog(t, waitDuration)
 	}
 }
 
 // The pipeline is submitted while its flow waits for the reply of its previous route, and only then waits for a link.
 func TestBacklogFromARouteChangeGetsOnlyOverloaded(t *testing.T) {
-	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
+	for waitDuration := time.Second; waitDuration < operation.RequestTimeout-operation.MinExecutionTime; waitDuration += tickInterval {
 		s := startPacedFallbackRoute(t)
 		ownReplica := s.nodes[1]
 		ownReplica.isServing = true
@@ -57,10 +58,10 @@ func TestBacklogFromARouteChangeGetsOnlyOverloaded(t *testing.T) {
 		ownReplica.isSilent = false
 		s.runFor(waitDuration)
 		s.nodes[5].isServing = false
-		s.runFor(RequestTimeout)
+		s.runFor(operation.RequestTimeout)
 		for index, write := range writes {
-			if !write.isSuccessful() && !bytes.Equal(write.reply, ReplyOverloaded.Data) {
-				t.Fatalf("after a wait of %v, write %d got %.60q; expected a success or %q", waitDuration, index, write.reply, ReplyOverloaded.Data)
+			if !write.isSuccessful() && !bytes.Equal(write.reply, operation.ReplyOverloaded.Data) {
+				t.Fatalf("after a wait of %v, write %d got %.60q; expected a success or %q", waitDuration, index, write.reply, operation.ReplyOverloaded.Data)
 			}
 		}
 	}

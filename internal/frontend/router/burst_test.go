@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -75,13 +76,13 @@ func TestPipelinesTakeTurnsAtTheBudgetOfAFallbackRoute(t *testing.T) {
 func TestRestOfAPacedPipelineIsRefusedBeforeItIsSent(t *testing.T) {
 	s := startPacedFallbackRoute(t)
 	writes := s.submitPipeline(1, 1, 1000)
-	s.runFor(RequestTimeout - MinExecutionTime)
+	s.runFor(operation.RequestTimeout - operation.MinExecutionTime)
 	successCount := 0
 	for index, write := range writes {
 		if write.isSuccessful() {
 			successCount++
-		} else if !bytes.Equal(write.reply, ReplyOverloaded.Data) || len(write.replicas) > 0 {
-			t.Fatalf("write %d got %.60q and reached the replicas %v; expected %q and none", index, write.reply, write.replicas, ReplyOverloaded.Data)
+		} else if !bytes.Equal(write.reply, operation.ReplyOverloaded.Data) || len(write.replicas) > 0 {
+			t.Fatalf("write %d got %.60q and reached the replicas %v; expected %q and none", index, write.reply, write.replicas, operation.ReplyOverloaded.Data)
 		}
 	}
 	if successCount < 250 || successCount > 500 {
@@ -97,7 +98,7 @@ func TestPacedWritesTakeAnotherFallbackRouteUnlessTheyFollowAnUnknownWrite(t *te
 	s.runFor(2 * time.Second)
 	testutil.RequireNoError(t, checkOrderedSuccesses(unsent))
 	s.runFor(replyLimit - 2*time.Second) // Node 4 has passed the writes on, so their replies wait for the deadline.
-	if first, last := sent[0], sent[len(sent)-1]; !bytes.Equal(first.reply, ReplyUnknown.Data) || !bytes.Equal(last.reply, replyBehindUnknown.Data) || len(last.replicas) > 0 {
+	if first, last := sent[0], sent[len(sent)-1]; !bytes.Equal(first.reply, operation.ReplyUnknown.Data) || !bytes.Equal(last.reply, operation.ReplyBehindUnknown.Data) || len(last.replicas) > 0 {
 		t.Errorf("the first write of a key got %.60q, and the last %.60q at the replicas %v", first.reply, last.reply, last.replicas)
 	}
 }
@@ -108,7 +109,7 @@ func TestLastingSaturationRefusesWithoutAWait(t *testing.T) {
 	s.submitPipeline(1, 1, 1000)
 	s.runFor(time.Second)
 	last := s.submitPipeline(2, 2, 1000)[999]
-	if s.runFor(simulatedStep); !bytes.Equal(last.reply, ReplyOverloaded.Data) {
-		t.Errorf("the last write got %q in the first step; expected %q", last.reply, ReplyOverloaded.Data)
+	if s.runFor(simulatedStep); !bytes.Equal(last.reply, operation.ReplyOverloaded.Data) {
+		t.Errorf("the last write got %q in the first step; expected %q", last.reply, operation.ReplyOverloaded.Data)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 var saturatedCapacity = transport.Capacity{IsSaturated: true, WasSaturated: true}
@@ -38,8 +39,8 @@ func (s *simulation) countSuccesses(count, sessionCount int) (successCount int) 
 	for _, write := range writes {
 		if write.isSuccessful() {
 			successCount++
-		} else if !bytes.Equal(write.reply, ReplyOverloaded.Data) || len(write.replicas) > 0 {
-			s.t.Fatalf("a write got %q and reached the replicas %v; expected a success, or %q and none", write.reply, write.replicas, ReplyOverloaded.Data)
+		} else if !bytes.Equal(write.reply, operation.ReplyOverloaded.Data) || len(write.replicas) > 0 {
+			s.t.Fatalf("a write got %q and reached the replicas %v; expected a success, or %q and none", write.reply, write.replicas, operation.ReplyOverloaded.Data)
 		}
 	}
 	return successCount

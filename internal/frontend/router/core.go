@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
@@ -34,7 +35,7 @@ type core struct {
 	stepTime      time.Duration
 
 	placement        *placement.Map
-	newLocalCallback func(pending *request) func(Reply)
+	newLocalCallback func(pending *request) func(operation.Reply)
 	recordDetour     func(isWrite bool, latency time.Duration)
 
 	routing
@@ -67,9 +68,9 @@ type core struct {
 // submission is a pending call of Local.Submit.
 type submission struct {
 	local     Local
-	session   Session
+	session   operation.Session
 	operation command.Operation
-	done      func(Reply)
+	done      func(operation.Reply)
 }
 
 // completion is a pending call of a client's callback.
@@ -79,7 +80,7 @@ type completion struct {
 }
 
 func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, bool), connect func(config.NodeID),
-	newLocalCallback func(*request) func(Reply),
+	newLocalCallback func(*request) func(operation.Reply),
 ) *core {
 	c := &core{
 		routing: routing{
@@ -94,9 +95,9 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		lostKeyCounts:    map[sessionKey]int{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
-			owners: listOwners(nil), holds: map[Session]*hold{}, spanningReads: map[Session]map[order.KeyHash]*spanningRead{},
-			slotReadIndexes:    map[Session]slotReadIndex{},
-			remoteTransactions: map[Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
+			owners: listOwners(nil), holds: map[operation.Session]*hold{}, spanningReads: map[operation.Session]map[order.KeyHash]*spanningRead{},
+			slotReadIndexes:    map[operation.Session]slotReadIndex{},
+			remoteTransactions: map[operation.Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)

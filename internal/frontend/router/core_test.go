@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -40,9 +41,9 @@ func (s *simulation) expectOutcome(actual *call, expectedReply []byte, timeout t
 // expectUnknownAtDeadline checks that a write gets ReplyUnknown at the first tick from its deadline on.
 func (s *simulation) expectUnknownAtDeadline(write *call, expectedReplicas ...config.NodeID) {
 	s.t.Helper()
-	s.expectOutcome(write, ReplyUnknown.Data, RequestTimeout+tickInterval, expectedReplicas...)
-	if latency := write.replyTime - write.submitTime; latency < RequestTimeout {
-		s.t.Fatalf("write %q got -UNKNOWN after %v; expected at least %v", write.operation.Payload, latency, RequestTimeout)
+	s.expectOutcome(write, operation.ReplyUnknown.Data, operation.RequestTimeout+tickInterval, expectedReplicas...)
+	if latency := write.replyTime - write.submitTime; latency < operation.RequestTimeout {
+		s.t.Fatalf("write %q got -UNKNOWN after %v; expected at least %v", write.operation.Payload, latency, operation.RequestTimeout)
 	}
 }
 
@@ -79,9 +80,9 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.runFor(2 * simulatedStep)
 	unsentWrite, unsentWriteAfterWrite := s.submitWrite(2), s.submitWrite(1)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(overtakenRead, ReplyNoQuorum.Data, 3*simulatedStep, 1)
-	s.expectOutcome(readAfterWrite, replyBehindUnknown.Data, time.Second, 1)
-	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown.Data, time.Second)
+	s.expectOutcome(overtakenRead, operation.ReplyNoQuorum.Data, 3*simulatedStep, 1)
+	s.expectOutcome(readAfterWrite, operation.ReplyBehindUnknown.Data, time.Second, 1)
+	s.expectOutcome(unsentWriteAfterWrite, operation.ReplyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
 	s.expectOutcome(unsentWrite, nil, 300*time.Millisecond, 5) // It does not wait for the lease.
 	s.expectUnknownAtDeadline(write, 1)
@@ -97,9 +98,9 @@ func TestUnknownWriteBlocksItsKeyUntilTheConnectionReleasesIt(t *testing.T) {
 	s.expectUnknownAtDeadline(write, 1)
 	s.expectOutcome(s.submitWrite(2), nil, time.Second, 5)
 	s.connection.ReleaseKeys(0, func() bool { return true })
-	s.expectOutcome(s.submitRead(1), replyBehindUnknown.Data, time.Second)
+	s.expectOutcome(s.submitRead(1), operation.ReplyBehindUnknown.Data, time.Second)
 	s.connection.ReleaseKeys(1, func() bool { return false })
-	s.expectOutcome(s.submitWrite(1), replyBehindUnknown.Data, time.Second)
+	s.expectOutcome(s.submitWrite(1), operation.ReplyBehindUnknown.Data, time.Second)
 	s.connection.ReleaseKeys(0, func() bool { return true })
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
@@ -111,12 +112,12 @@ func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	s.runFor(350 * time.Millisecond)
 	sameKey, otherKey := s.submitWrite(1), s.submitWrite(2)
 	s.expectOutcome(s.submitOperation(s.nodes[0], 2, command.KindWrite, 1), nil, 300*time.Millisecond, 5)
-	s.expectOutcome(sameKey, replyBehindUnknown.Data, time.Second)
+	s.expectOutcome(sameKey, operation.ReplyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherKey, nil, time.Second, 5)
 	s.expectUnknownAtDeadline(abandoned)
 	s.nodes[1].isPaused = false
 	s.runFor(time.Second)
-	s.expectOutcome(abandoned, ReplyUnknown.Data, 0)
+	s.expectOutcome(abandoned, operation.ReplyUnknown.Data, 0)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 }
 
@@ -128,7 +129,7 @@ func TestOneWayCutInEitherDirectionMovesTheRoute(t *testing.T) {
 		s.runFor(400 * time.Millisecond)
 		sameKey := s.submitWrite(1)
 		s.expectOutcome(s.submitWrite(2), nil, 1200*time.Millisecond, 5)
-		s.expectOutcome(sameKey, replyBehindUnknown.Data, 0)
+		s.expectOutcome(sameKey, operation.ReplyBehindUnknown.Data, 0)
 		s.expectUnknownAtDeadline(lost, lost.replicas...)
 	}
 }
@@ -140,7 +141,7 @@ func TestRequestBehindLostMessageIsNotRun(t *testing.T) {
 	s.runFor(simulatedStep)
 	s.nodes[1].inbound[0].isCut = false
 	s.expectUnknownAtDeadline(s.submitWrite(1))
-	s.expectOutcome(lost, ReplyUnknown.Data, 0)
+	s.expectOutcome(lost, operation.ReplyUnknown.Data, 0)
 	s.runFor(4 * simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 }
@@ -175,7 +176,7 @@ func TestNoReachableReplicaWaitsBrieflyThenRefuses(t *testing.T) {
 	refused := s.submitWrite(1)
 	s.runFor(noRouteTimeout / 2)
 	rerouted := s.submitWrite(1)
-	s.expectOutcome(refused, ReplyNoQuorum.Data, noRouteTimeout+tickInterval)
+	s.expectOutcome(refused, operation.ReplyNoQuorum.Data, noRouteTimeout+tickInterval)
 	s.startNode(s.nodes[1])
 	s.expectOutcome(rerouted, nil, time.Second, 1)
 }
@@ -184,8 +185,8 @@ func TestSilentReplicaTimesOutAndItsLateReplyIsIgnored(t *testing.T) {
 	s := newSimulation(t)
 	s.nodes[1].isSilent = true
 	write, read := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), s.submitRead(1)
-	s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 1)
-	s.expectOutcome(read, ReplyNoQuorum.Data, replyLimit, 1)
+	s.expectOutcome(write, operation.ReplyUnknown.Data, replyLimit, 1)
+	s.expectOutcome(read, operation.ReplyNoQuorum.Data, replyLimit, 1)
 	next := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
 	s.nodes[1].isSilent = false
 	s.expectOutcome(next, nil, time.Second, 1)
@@ -194,11 +195,11 @@ func TestSilentReplicaTimesOutAndItsLateReplyIsIgnored(t *testing.T) {
 func TestRequestsPastMemoryBoundAreOverloaded(t *testing.T) {
 	s := newSimulation(t)
 	c := s.nodes[1].core
-	operation := command.Operation{Slot: testSlot, Payload: make([]byte, 4<<20)}
-	for range maxRequestBytes / len(operation.Payload) {
-		c.submitOperation(Session{}, operation, requester{})
+	compiled := command.Operation{Slot: testSlot, Payload: make([]byte, 4<<20)}
+	for range maxRequestBytes / len(compiled.Payload) {
+		c.submitOperation(operation.Session{}, compiled, requester{})
 	}
-	if len(c.completions) != 1 || !bytes.Equal(c.completions[0].reply, ReplyOverloaded.Data) || c.requestBytes > maxRequestBytes {
+	if len(c.completions) != 1 || !bytes.Equal(c.completions[0].reply, operation.ReplyOverloaded.Data) || c.requestBytes > maxRequestBytes {
 		t.Errorf("%d requests were refused with %d bytes held; expected the last one to be overloaded", len(c.completions), c.requestBytes)
 	}
 }
@@ -270,11 +271,11 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 		violation = "was not answered in time"
 	case isWrite && len(checked.replicas) > 1:
 		violation = "ran twice"
-	case bytes.Equal(checked.reply, ReplyNoQuorum.Data) || bytes.Equal(checked.reply, replyBehindUnknown.Data):
+	case bytes.Equal(checked.reply, operation.ReplyNoQuorum.Data) || bytes.Equal(checked.reply, operation.ReplyBehindUnknown.Data):
 		if isWrite && len(checked.replicas) > 0 {
 			violation = "was refused but ran"
 		}
-	case !checked.isSuccessful() && (!isWrite || !bytes.Equal(checked.reply, ReplyUnknown.Data)):
+	case !checked.isSuccessful() && (!isWrite || !bytes.Equal(checked.reply, operation.ReplyUnknown.Data)):
 		violation = "got a wrong reply"
 	}
 	if violation != "" {
@@ -351,7 +352,7 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 func FuzzMessageDecoder(f *testing.F) {
 	encoder := codec.NewEncoder(nil)
 	serializeHeader(encoder, &header{entryCount: 2, served: partitionSet{3}})
-	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
+	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply([]byte("+OK\r\n"))})
 	serializeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
 	f.Add(encoder.GetBytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -366,8 +367,8 @@ func FuzzMessageDecoder(f *testing.F) {
 func TestSmallReplyDoesNotRetainItsFrame(t *testing.T) {
 	encoder := codec.NewEncoder(nil)
 	serializeHeader(encoder, &header{entryCount: 2})
-	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
-	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply(make([]byte, batchSize))})
+	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply([]byte("+OK\r\n"))})
+	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply(make([]byte, batchSize))})
 	frame := encoder.GetBytes()
 	_, entries, err := decodeMessage(frame, nil)
 	if clear(frame); err != nil || string(entries[0].reply.Data) != "+OK\r\n" {

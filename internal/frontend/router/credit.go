@@ -4,17 +4,14 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
-	// InitialCreditCount operations of the highest cost take a replica well under MinExecutionTime.
-	InitialCreditCount = 64
 	// CreditGrowth is the most that one reply adds to the credits, and so their growth in a round trip.
 	CreditGrowth = 32
-	// MaxCreditCost is the sum of Reply.Cost that a connection's credits converge to. Each reply costs at least 1,
-	// so a unit must be below the cost of a small write.
-	MaxCreditCost = 1 << 15
-	// One reply closes at most 1/creditSmoothing of the distance to that, so a preempted execution has little effect.
+	// One reply closes at most 1/creditSmoothing of the distance to operation.MaxCreditCost, so a preempted execution has little effect.
 	creditSmoothing = 8
 	// creditLifetime is how long credits remain while less than 1/CreditGrowth of them is used.
 	creditLifetime = 10 * time.Second
@@ -29,7 +26,7 @@ type Credits struct {
 	expiryTime  time.Time // owned by the caller of TakeCredit
 }
 
-func (c *Credits) getCount() int64 { return InitialCreditCount + c.countOffset.Load() }
+func (c *Credits) getCount() int64 { return operation.InitialCreditCount + c.countOffset.Load() }
 
 // HasCredit reports whether a further operation may be submitted.
 func (c *Credits) HasCredit() bool { return c.usedCount.Load() < c.getCount() }
@@ -49,9 +46,9 @@ func (c *Credits) ReturnCredit() { c.usedCount.Add(-1) }
 
 // RecordCost takes a Reply.Cost above 0, before ReturnCredit. Unused credits do not grow, and at least one remains.
 func (c *Credits) RecordCost(cost uint16) {
-	count, usableCount := c.getCount(), max(CreditGrowth*c.usedCount.Load(), InitialCreditCount)
+	count, usableCount := c.getCount(), max(CreditGrowth*c.usedCount.Load(), operation.InitialCreditCount)
 	// With a weight in proportion to cost, the credits converge to MaxCreditCost divided by the mean cost.
-	weight := min(float64(cost)*CreditGrowth/MaxCreditCost, 1.0/creditSmoothing)
-	change := min(int64(math.Ceil(weight*float64(MaxCreditCost/int64(cost)-count))), max(usableCount-count, 0))
-	c.countOffset.Store(count + change - InitialCreditCount)
+	weight := min(float64(cost)*CreditGrowth/operation.MaxCreditCost, 1.0/creditSmoothing)
+	change := min(int64(math.Ceil(weight*float64(operation.MaxCreditCost/int64(cost)-count))), max(usableCount-count, 0))
+	c.countOffset.Store(count + change - operation.InitialCreditCount)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -29,13 +30,13 @@ func TestCreditsFollowTheMeasuredCost(t *testing.T) {
 		cost                     uint16
 		minExpected, maxExpected int
 	}{
-		{"unpipelined", 0, 1000, 1, 1, InitialCreditCount, InitialCreditCount},
-		{"one cheap round trip", 0, 1, MaxCreditCost, 1, 1000, 2000},
-		{"cheap pipeline", 0, 3, MaxCreditCost, 1, 32_000, MaxCreditCost},
-		{"one preempted execution", 0, 1, 1, MaxCreditCost, 28_000, MaxCreditCost},
-		{"expired", creditLifetime + 1, 1, 1, 1, InitialCreditCount, InitialCreditCount},
-		{"long values", 0, 1, MaxCreditCost, MaxCreditCost / 32, 32, 32 + creditSmoothing},
-		{"highest cost", 0, 10, MaxCreditCost, MaxCreditCost, 1, creditSmoothing},
+		{"unpipelined", 0, 1000, 1, 1, operation.InitialCreditCount, operation.InitialCreditCount},
+		{"one cheap round trip", 0, 1, operation.MaxCreditCost, 1, 1000, 2000},
+		{"cheap pipeline", 0, 3, operation.MaxCreditCost, 1, 32_000, operation.MaxCreditCost},
+		{"one preempted execution", 0, 1, 1, operation.MaxCreditCost, 28_000, operation.MaxCreditCost},
+		{"expired", creditLifetime + 1, 1, 1, 1, operation.InitialCreditCount, operation.InitialCreditCount},
+		{"long values", 0, 1, operation.MaxCreditCost, operation.MaxCreditCost / 32, 32, 32 + creditSmoothing},
+		{"highest cost", 0, 10, operation.MaxCreditCost, operation.MaxCreditCost, 1, creditSmoothing},
 	} {
 		now = now.Add(phase.idleDuration)
 		for range phase.roundTripCount {
@@ -48,14 +49,14 @@ func TestCreditsFollowTheMeasuredCost(t *testing.T) {
 }
 
 func TestCostInAForwardedReplyReachesTheConnection(t *testing.T) {
-	sent, received := Reply{Cost: MaxCreditCost, Data: []byte("+OK\r\n")}, Reply{}
+	sent, received := operation.Reply{Cost: operation.MaxCreditCost, Data: []byte("+OK\r\n")}, operation.Reply{}
 	encoder := codec.NewEncoder(nil)
-	serializeReply(encoder, &sent)
-	serializeReply(codec.NewDecoder(encoder.GetBytes()), &received)
+	operation.SerializeReply(encoder, &sent)
+	operation.SerializeReply(codec.NewDecoder(encoder.GetBytes()), &received)
 	connection := &Connection{Credits: new(Credits)}
 	new(core).sendReply(requester{connection: connection}, received)
-	if count := connection.Credits.getCount(); count >= InitialCreditCount {
-		t.Errorf("the connection has %d credits; expected fewer than %d", count, InitialCreditCount)
+	if count := connection.Credits.getCount(); count >= operation.InitialCreditCount {
+		t.Errorf("the connection has %d credits; expected fewer than %d", count, operation.InitialCreditCount)
 	}
 }
 
@@ -73,7 +74,7 @@ func TestCreditsConvergeToTheMeanCost(t *testing.T) {
 		}
 		credits.ReturnCredit()
 	}
-	if ratio := float64(credits.getCount()*meanCost) / MaxCreditCost; ratio < 0.9 || ratio > 1.1 {
-		t.Errorf("there are %d credits; expected about %d", credits.getCount(), MaxCreditCost/meanCost)
+	if ratio := float64(credits.getCount()*meanCost) / operation.MaxCreditCost; ratio < 0.9 || ratio > 1.1 {
+		t.Errorf("there are %d credits; expected about %d", credits.getCount(), operation.MaxCreditCost/meanCost)
 	}
 }

@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestTimeSpentBeforeSubmissionCountsTowardsTheDeadline(t *testing.T) {
 	s := newSimulation(t)
-	s.nodes[1].isSilent, s.timeout = true, MinExecutionTime+2*tickInterval
-	s.expectOutcome(s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), ReplyUnknown.Data, s.timeout+tickInterval, 1)
-	s.timeout = MinExecutionTime
-	s.expectOutcome(s.submitWrite(2), ReplyOverloaded.Data, simulatedStep)
+	s.nodes[1].isSilent, s.timeout = true, operation.MinExecutionTime+2*tickInterval
+	s.expectOutcome(s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), operation.ReplyUnknown.Data, s.timeout+tickInterval, 1)
+	s.timeout = operation.MinExecutionTime
+	s.expectOutcome(s.submitWrite(2), operation.ReplyOverloaded.Data, simulatedStep)
 }
 
 func TestForwardedRequestIsRefusedAfterSpendingItsTimeOnTheLink(t *testing.T) {
@@ -20,13 +21,13 @@ func TestForwardedRequestIsRefusedAfterSpendingItsTimeOnTheLink(t *testing.T) {
 	s.killNode(s.nodes[1])
 	s.startNode(s.nodes[1]) // The two clocks now differ.
 	s.runFor(time.Second)
-	s.timeout = MinExecutionTime + 2*tickInterval
+	s.timeout = operation.MinExecutionTime + 2*tickInterval
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 	s.nodes[1].inbound[0].isStalled = true
 	delayed := s.submitWrite(1)
 	s.runFor(2 * tickInterval)
 	s.nodes[1].inbound[0].isStalled = false
-	s.expectOutcome(delayed, ReplyOverloaded.Data, time.Second)
+	s.expectOutcome(delayed, operation.ReplyOverloaded.Data, time.Second)
 }
 
 // A suspend stops the monotonic clock, and a short one keeps the connections.
@@ -40,7 +41,7 @@ func TestForwardedRequestRunsAfterSuspendOfEitherNode(t *testing.T) {
 		suspended.isPaused, suspended.startTime = false, suspended.startTime+suspendDuration
 		s.runFor(time.Second)
 		s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
-		s.timeout = MinExecutionTime + forwardingAllowance
+		s.timeout = operation.MinExecutionTime + forwardingAllowance
 		s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 	}
 }
@@ -53,7 +54,7 @@ func TestPartsOfSplitReadKeepItsDeadlineBehindNewerRequests(t *testing.T) {
 	s.expectSent("1:ad", "1:{d}other")
 	s.refuseAsMoved(0)
 	s.expectSent("[0:a]", "[1:d]")
-	s.now = RequestTimeout
+	s.now = operation.RequestTimeout
 	s.runTick()
 	s.expectReply("MGET a d", "-NOQUORUM")
 	s.answerSent(1, "+other\r\n")
@@ -81,6 +82,6 @@ func TestRequestExpiresBehindOneWithALaterDeadline(t *testing.T) {
 	s := newSimulation(t)
 	s.nodes[1].isSilent = true
 	s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
-	s.timeout = MinExecutionTime + 2*tickInterval
-	s.expectOutcome(s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), ReplyUnknown.Data, s.timeout+tickInterval, 1)
+	s.timeout = operation.MinExecutionTime + 2*tickInterval
+	s.expectOutcome(s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), operation.ReplyUnknown.Data, s.timeout+tickInterval, 1)
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
@@ -17,7 +17,7 @@ import (
 const noRouteTimeout = time.Second
 
 type flowKey struct {
-	session   Session
+	session   operation.Session
 	partition placement.PartitionID
 }
 
@@ -50,15 +50,15 @@ type flow struct {
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
-func (c *core) submitOperation(session Session, operation command.Operation, from requester) {
+func (c *core) submitOperation(session operation.Session, compiled command.Operation, from requester) {
 	c.taskCount++
-	submitted := task{operation: operation, requester: from, submitTime: c.now, deadline: c.convertDeadline(&operation), index: c.taskCount}
+	submitted := task{operation: compiled, requester: from, submitTime: c.now, deadline: c.convertDeadline(&compiled), index: c.taskCount}
 	switch {
-	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
-		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
-		c.sendReply(from, ReplyOverloaded)
+	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&compiled) > c.maxHeldBytes,
+		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, compiled.Partition}], &compiled):
+		c.sendReply(from, operation.ReplyOverloaded)
 	case from.connection.IsBlocked(&submitted.operation):
-		c.sendReply(from, replyBehindUnknown)
+		c.sendReply(from, operation.ReplyBehindUnknown)
 	case from.link != nil || from.isAddressed:
 		c.startRequest(session, &submitted)
 	default:
@@ -66,9 +66,11 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	}
 }
 
-func (c *core) startRequest(session Session, t *task) { c.advanceFlow(c.addRequest(session, t).flow) }
+func (c *core) startRequest(session operation.Session, t *task) {
+	c.advanceFlow(c.addRequest(session, t).flow)
+}
 
-func (c *core) addRequest(session Session, t *task) *request {
+func (c *core) addRequest(session operation.Session, t *task) *request {
 	c.requestBytes += getChargedBytes(&t.operation)
 	key := flowKey{session: session, partition: t.operation.Partition}
 	f := c.flows[key]
@@ -121,12 +123,12 @@ func (c *core) advanceFlow(f *flow) {
 				case r.mustEnterHold():
 					c.moveToHold(r)
 				case c.isBehindUnknownWrite(r):
-					c.answerRequest(r, replyBehindUnknown)
+					c.answerRequest(r, operation.ReplyBehindUnknown)
 				case r.wasReturned() && c.isTooLateToStart(&r.task):
-					c.answerRequest(r, r.getReturnRefusal())
+					c.answerRequest(r, c.getReturnRefusal(r))
 				case !canUseLink(selected.link, f, &r.operation), c.hasWaitedTooLong(f):
-					selected.link.congestion.sheddingEnd = c.now + SheddingDuration
-					c.answerRequest(r, ReplyOverloaded)
+					selected.link.congestion.sheddingEnd = c.now + operation.SheddingDuration
+					c.answerRequest(r, operation.ReplyOverloaded)
 				default:
 					c.dispatchRequest(r)
 					f.advanceFirstWaiting()
@@ -144,10 +146,10 @@ func (c *core) advanceFlow(f *flow) {
 	}
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
 	for f.isForwarded && f.firstWaiting != nil {
-		refusal := ReplyNoQuorum
+		refusal := operation.ReplyNoQuorum
 		// A fallback route may follow an outdated advertisement, while another site serves.
 		if from := f.firstWaiting.requester.link; from != nil && from.isRemote {
-			refusal = NewReturnedReply(refusal)
+			refusal = operation.NewReturnedReply(refusal)
 		}
 		c.answerRequest(f.firstWaiting, refusal)
 	}
@@ -207,10 +209,7 @@ func (c *core) dispatchRequest(r *request) {
 }
 
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
-func (c *core) answerRequest(r *request, reply Reply) {
-	if r.state != stateOutstanding && c.isDelayedByPartner(r) && c.isTooLateToStart(&r.task) && bytes.Equal(reply.Data, ReplyNoQuorum.Data) {
-		reply = ReplyOverloaded
-	}
+func (c *core) answerRequest(r *request, reply operation.Reply) {
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown && !r.transaction.hasOutcome() {
 		c.recordUnknownWrite(r.flow.key.session, &r.task, c.taskCount)
 	}
@@ -234,7 +233,7 @@ func (c *core) finishRequest(r *request) {
 	}
 }
 
-func (c *core) sendReply(to requester, reply Reply) {
+func (c *core) sendReply(to requester, reply operation.Reply) {
 	if to.receiveReply != nil {
 		to.receiveReply(reply)
 		return
@@ -246,10 +245,10 @@ func (c *core) sendReply(to requester, reply Reply) {
 	if reply.Cost > 0 && to.connection != nil && to.connection.Credits != nil {
 		to.connection.Credits.RecordCost(reply.Cost)
 	}
-	c.completions = append(c.completions, completion{done: to.done, reply: reply.getCanonicalData()})
+	c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
 }
 
-func (c *core) receiveLocalReply(r *request, reply Reply) {
+func (c *core) receiveLocalReply(r *request, reply operation.Reply) {
 	r.isHeldByLocal = false
 	switch {
 	case r.state == stateOutstanding:
@@ -259,7 +258,7 @@ func (c *core) receiveLocalReply(r *request, reply Reply) {
 	}
 }
 
-func (c *core) receiveReply(r *request, reply Reply) {
+func (c *core) receiveReply(r *request, reply operation.Reply) {
 	if r.transaction != nil || r.mustEnterHold() {
 		reply = c.convertMultiSlotReply(r, reply)
 	}
@@ -268,8 +267,8 @@ func (c *core) receiveReply(r *request, reply Reply) {
 		return
 	}
 	if reply.Outcome == replica.OutcomeOverloaded && c.isLateAfterWaiting(r) && !c.isDelayedByPartner(r) {
-		if reply = r.getRouteRefusal(); r.wasReturned() {
-			reply = r.getReturnRefusal()
+		if reply = c.getRouteRefusal(r); r.wasReturned() {
+			reply = c.getReturnRefusal(r)
 		}
 	}
 	if r.operation.IsDetoured && r.requester.link == nil && reply.Outcome == replica.OutcomeExecuted && r.operation.Kind != command.KindStaleRead && c.recordDetour != nil {
@@ -277,7 +276,7 @@ func (c *core) receiveReply(r *request, reply Reply) {
 	}
 	c.adjustCredits(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
-		reply = ReplyOverloaded
+		reply = operation.ReplyOverloaded
 	}
 	if r.requester.link == nil && reply.Outcome == replica.OutcomeMoved {
 		reply = c.handleMovedReply(r, reply)
@@ -292,13 +291,13 @@ func (c *core) receiveReply(r *request, reply Reply) {
 
 // hasLateRequest reports whether it is too late to start a request of f. It visits them only once minDeadline allows that.
 func (f *flow) hasLateRequest(now time.Duration) bool {
-	if now >= f.minDeadline-MinExecutionTime {
+	if now >= f.minDeadline-operation.MinExecutionTime {
 		f.minDeadline = math.MaxInt64
 		for r := f.first; r != nil; r = r.next {
 			f.minDeadline = min(f.minDeadline, r.deadline)
 		}
 	}
-	return now >= f.minDeadline-MinExecutionTime
+	return now >= f.minDeadline-operation.MinExecutionTime
 }
 
 // expireRequests checks every request, since one that was held or split follows requests with later deadlines.
@@ -307,7 +306,7 @@ func (c *core) expireRequests(f *flow) {
 		if r.state == stateOutstanding && c.now >= r.deadline {
 			c.answerRequest(r, c.getLostReply(r))
 		} else if r.state == stateReturned && c.isTooLateToStart(&r.task) {
-			c.answerRequest(r, r.getReturnRefusal())
+			c.answerRequest(r, c.getReturnRefusal(r))
 		}
 	}
 	if f.firstWaiting != nil {
@@ -320,13 +319,13 @@ func (c *core) expireRequests(f *flow) {
 			case r.state != stateWaiting:
 			case r.wasReturned():
 				if isTooLate {
-					c.answerRequest(r, r.getReturnRefusal())
+					c.answerRequest(r, c.getReturnRefusal(r))
 				}
 			case isTooLate && selected.isServing(f.key.partition), // The old route has not drained.
 				isTooLate && selected.isReachable() && r.followsOverload():
-				c.answerRequest(r, r.getRouteRefusal())
+				c.answerRequest(r, c.getRouteRefusal(r))
 			case isTooLate, !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout:
-				c.answerRequest(r, ReplyNoQuorum)
+				c.answerRequest(r, c.getNoRouteRefusal(r))
 			}
 		}
 	}
@@ -355,13 +354,13 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 		isLostPiece := r.operation.Participation != nil && r.state == stateOutstanding && r.number < firstUnsentNumber
 		switch {
 		case r.state == stateReturned && isOvertaken:
-			c.answerRequest(r, r.getReturnRefusal())
+			c.answerRequest(r, c.getReturnRefusal(r))
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && r.isWrite():
 			r.transaction.recordSuccessors(conflictingKeys, laterKeys)
 			c.deferUnknownReply(r)
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken,
 			isLostPiece && f.isForwarded && r.operation.IsPipelined: // If it were returned, its sender would repeat the earlier returned reads.
-			c.answerRequest(r, r.getRouteRefusal())
+			c.answerRequest(r, c.getRouteRefusal(r))
 		case r.state != stateAnswered:
 			f.removeFromRoute(r)
 			r.state = stateWaiting

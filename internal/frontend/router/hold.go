@@ -8,11 +8,8 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
-
-// replyOvertaken refuses an operation that could run again only out of its connection's order.
-var replyOvertaken = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM the command's hash slot moved while its connection used the same key")
 
 // hold keeps the operations of one session in order while their slots change owner.
 //
@@ -20,7 +17,7 @@ var replyOvertaken = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM the command's
 // as moved. It holds the refused ones, those without a known owner, and every new one that shares a key
 // with any of these. Once nothing is awaited, it routes the held tasks again, in their original order.
 type hold struct {
-	session      Session
+	session      operation.Session
 	awaitedCount int
 	tasks        []task
 	keys         map[order.KeyHash]struct{}
@@ -35,11 +32,11 @@ type hold struct {
 }
 
 // getOvertakenReply returns the refusal of an operation of h that has lost its order.
-func (h *hold) getOvertakenReply() Reply {
+func (h *hold) getOvertakenReply() operation.Reply {
 	if h.hasLostPiece {
-		return ReplyNoQuorum
+		return operation.ReplyNoQuorum
 	}
-	return replyOvertaken
+	return operation.ReplyOvertaken
 }
 
 // conflictsWith is false for a nil hold.
@@ -51,7 +48,7 @@ func (h *hold) conflictsWith(operation *command.Operation) bool {
 }
 
 // extendHold adds keys to the hold of session, which it creates if necessary.
-func (c *core) extendHold(session Session, keys []order.KeyHash) *hold {
+func (c *core) extendHold(session operation.Session, keys []order.KeyHash) *hold {
 	h := c.holds[session]
 	if h == nil {
 		h = &hold{session: session, keys: map[order.KeyHash]struct{}{}}
@@ -63,7 +60,7 @@ func (c *core) extendHold(session Session, keys []order.KeyHash) *hold {
 	return h
 }
 
-func (c *core) holdTask(session Session, t *task) {
+func (c *core) holdTask(session operation.Session, t *task) {
 	h := c.extendHold(session, listRecordedKeys(&t.operation))
 	t.wasHeld = true
 	h.tasks = append(h.tasks, *t)
@@ -88,7 +85,7 @@ func (c *core) finishAwaitedRequest(r *request) {
 	}
 }
 
-func (c *core) refuseHeldTasks(h *hold, reply Reply, isRefused func(*task) bool) {
+func (c *core) refuseHeldTasks(h *hold, reply operation.Reply, isRefused func(*task) bool) {
 	remaining := h.tasks[:0]
 	for index := range h.tasks {
 		if t := &h.tasks[index]; isRefused(t) {
@@ -124,7 +121,7 @@ func (c *core) advanceHolds() {
 func (c *core) expireHolds() {
 	for _, h := range slices.Collect(maps.Values(c.holds)) {
 		heldCount := len(h.tasks)
-		c.refuseHeldTasks(h, ReplyNoQuorum, c.isTooLateToStart)
+		c.refuseHeldTasks(h, operation.ReplyNoQuorum, c.isTooLateToStart)
 		if h.expiredCount += heldCount - len(h.tasks); h.expiredCount >= len(h.tasks) || c.hasRoutableTask(h) {
 			c.advanceHold(h)
 		}

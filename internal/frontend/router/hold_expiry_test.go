@@ -3,6 +3,8 @@ package router
 import (
 	"fmt"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestTickRoutesNoTaskAgainWhileItsOwnerIsUnknown(t *testing.T) {
@@ -10,7 +12,7 @@ func TestTickRoutesNoTaskAgainWhileItsOwnerIsUnknown(t *testing.T) {
 	s := newSlotScript(t)
 	table := s.table
 	s.table, s.owners = nil, listOwners(nil)
-	session, routedCount, maxKeyCount := Session{Number: 1}, 0, 0
+	session, routedCount, maxKeyCount := operation.Session{Number: 1}, 0, 0
 	for tick := range tickCount {
 		for index := range tasksPerTick {
 			s.submitLines(fmt.Sprintf("SET key%d.%d 1", tick, index))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // An operation on several slots is refused as a whole when one of them moves, and its replicas return its successors on the
@@ -60,14 +61,14 @@ func (c *core) scheduleHold(h *hold) {
 }
 
 // convertMultiSlotReply treats as returned a piece whose slot has moved, and a read that has overtaken a held task.
-func (c *core) convertMultiSlotReply(r *request, reply Reply) Reply {
+func (c *core) convertMultiSlotReply(r *request, reply operation.Reply) operation.Reply {
 	switch {
 	case r.transaction != nil && reply.Outcome == replica.OutcomeMoved:
 		c.mergeMovedSlots(r, reply)
 	case r.transaction != nil || r.isWrite() || reply.Outcome != replica.OutcomeExecuted || !r.hasOvertakenHeldTask():
 		return reply
 	}
-	return NewReturnedReply(r.hold.getOvertakenReply())
+	return operation.NewReturnedReply(r.hold.getOvertakenReply())
 }
 
 // hasOvertakenHeldTask reports whether r must follow a task of its hold.

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -37,8 +38,8 @@ func newPartitionedSlotScript(t *testing.T, partitionCount int) *slotScript {
 	for _, partition := range options.Placement.GetPartitionIDs() {
 		options.Locals[partition] = &echoLocal{}
 	}
-	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func(Reply) {
-		return func(reply Reply) { s.receiveLocalReply(pending, reply) }
+	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func(operation.Reply) {
+		return func(reply operation.Reply) { s.receiveLocalReply(pending, reply) }
 	})
 	s.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
 	return s
@@ -51,9 +52,9 @@ func moveKey(key string, owner placement.PartitionID) slotmap.Table {
 
 func (s *slotScript) submitLines(lines ...string) {
 	for _, line := range lines {
-		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
+		compiled, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
 		testutil.RequireNoError(s.t, err)
-		s.submitOperation(Session{Number: 1}, operation, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
+		s.submitOperation(operation.Session{Number: 1}, compiled, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
 	}
 }
 
@@ -82,7 +83,7 @@ func (s *slotScript) expectSent(expected ...string) {
 }
 
 func (s *slotScript) answerSent(index int, reply string) {
-	s.sent[index].done(NewExecutedReply([]byte(reply)))
+	s.sent[index].done(operation.NewExecutedReply([]byte(reply)))
 }
 
 // answerWatches is expectSent for the starts of watches, which it then confirms.
@@ -94,7 +95,9 @@ func (s *slotScript) answerWatches(expected ...string) {
 	}
 }
 
-func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(NewMovedReply(moveKey("a", 0))) }
+func (s *slotScript) refuseAsMoved(index int) {
+	s.sent[index].done(operation.NewMovedReply(moveKey("a", 0)))
+}
 
 func (s *slotScript) expectReply(line, prefix string) {
 	s.t.Helper()
@@ -133,13 +136,13 @@ func TestMovedOperationsFollowEarlierOnesInOrder(t *testing.T) {
 }
 
 func TestNewHintWaitsForOperationsAtFormerOwner(t *testing.T) {
-	for _, reply := range []Reply{NewExecutedReply([]byte("+OK\r\n")), ReplyUnknown} {
+	for _, reply := range []operation.Reply{operation.NewExecutedReply([]byte("+OK\r\n")), operation.ReplyUnknown} {
 		s := newSlotScript(t)
 		s.submitLines("SET a 1")
 		s.mergeTable(moveKey("a", 0))
 		s.submitLines("SET a 2")
 		s.expectSent("1:a=1")
-		if s.sent[0].done(reply); reply.Outcome == ReplyUnknown.Outcome {
+		if s.sent[0].done(reply); reply.Outcome == operation.ReplyUnknown.Outcome {
 			s.expectReply("SET a 2", "-NOQUORUM")
 			s.expectIdle()
 		} else {
@@ -178,7 +181,7 @@ func TestRefusedReadOvertakesNoHeldOperation(t *testing.T) {
 	s.submitLines("SET a 1", "GET a")
 	s.expectSent("1:a=1", "1:a")
 	s.refuseAsMoved(0)
-	s.sent[1].done(ReplyOverloaded)
+	s.sent[1].done(operation.ReplyOverloaded)
 	s.expectSent("0:a=1")
 	s.answerSent(2, "+OK\r\n")
 	s.expectReply("SET a 1", "+OK")
@@ -191,7 +194,7 @@ func TestRefusedReadOvertakesNoReturnedOperation(t *testing.T) {
 	s.submitLines("SET a 1", "GET a")
 	s.expectSent("1:a=1", "1:a")
 	s.returnSent(0)
-	s.sent[1].done(ReplyOverloaded)
+	s.sent[1].done(operation.ReplyOverloaded)
 	s.expectSent("1:a=1")
 	s.answerSent(2, "+OK\r\n")
 	s.expectReply("SET a 1", "+OK")
@@ -199,7 +202,9 @@ func TestRefusedReadOvertakesNoReturnedOperation(t *testing.T) {
 	s.expectIdle()
 }
 
-func (s *slotScript) returnSent(index int) { s.sent[index].done(NewReturnedReply(ReplyNoQuorum)) }
+func (s *slotScript) returnSent(index int) {
+	s.sent[index].done(operation.NewReturnedReply(operation.ReplyNoQuorum))
+}
 
 // The former owner of a returns the write of d, and answers the read of d that follows the MGET.
 func TestReadOfSeveralSlotsSurvivesMoveBesideOtherCommands(t *testing.T) {
@@ -238,7 +243,7 @@ func TestRepliesOfPartsAreMerged(t *testing.T) {
 	for _, test := range []struct{ line, first, second, expected string }{
 		{"EXISTS b a", ":1\r\n", ":1\r\n", ":2\r\n"},
 		{"DBSIZE", ":3\r\n", ":4\r\n", ":7\r\n"},
-		{"MGET b a", "*1\r\n$-1\r\n", string(ReplyNoQuorum.Data), "-NOQUORUM"},
+		{"MGET b a", "*1\r\n$-1\r\n", string(operation.ReplyNoQuorum.Data), "-NOQUORUM"},
 		{"MGET a b a b a b", largeArray, largeArray, "-ERR reply exceeds the limit"},
 	} {
 		if testutil.SetClusterVersion(t, formats.MaxCluster); test.line == "DBSIZE" {
@@ -270,7 +275,7 @@ func TestOperationWaitsForKnownOwnerThenIsRefused(t *testing.T) {
 	s.mergeTable(returned)
 	s.advanceHolds()
 	s.expectSent("1:a=1", "[0:b]", "[1:a]")
-	s.now += RequestTimeout - MinExecutionTime
+	s.now += operation.RequestTimeout - operation.MinExecutionTime
 	s.expireHolds()
 	s.expectReply("SET d 2", "-NOQUORUM")
 }

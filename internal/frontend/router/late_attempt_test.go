@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // checkLastAttemptPrecedesLaterWrite disconnects a write's only hop. The replica then starts its last attempt as late as
@@ -12,7 +14,7 @@ import (
 // the sum of the site's offset and the retry lead. The later write has no lead, so its timestamp is its arrivalTime.
 func checkLastAttemptPrecedesLaterWrite(t *testing.T, timestampLead time.Duration) error {
 	s, write := startUnproposedWrite(t)
-	replicaDeadline := write.submitTime + RequestTimeout - tickInterval
+	replicaDeadline := write.submitTime + operation.RequestTimeout - tickInterval
 	s.nodes[0].core.changeConnection(1, false)
 	var lastTimestamp time.Duration
 	for ; write.reply == nil && s.now < write.submitTime+replyLimit; s.runFor(simulatedStep) {
@@ -20,7 +22,7 @@ func checkLastAttemptPrecedesLaterWrite(t *testing.T, timestampLead time.Duratio
 			lastTimestamp = s.now + timestampLead
 		}
 	}
-	if s.expectOutcome(write, ReplyUnknown.Data, 0, 1); lastTimestamp == 0 {
+	if s.expectOutcome(write, operation.ReplyUnknown.Data, 0, 1); lastTimestamp == 0 {
 		t.Fatalf("timestampLead %v: the replica could start no attempt", timestampLead)
 	}
 	later := s.submitWrite(1)

@@ -3,6 +3,8 @@ package router
 import (
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // The watches take watchDuration, and the parts then find their keys changed. No request waits for a route.
@@ -13,17 +15,17 @@ func TestRepeatedReadThatRunsOutOfTimeGetsOverloaded(t *testing.T) {
 		s.now += watchDuration
 		s.answerWatches("0:b?", "1:a?")
 		s.expectSent("0:b", "1:a")
-		s.sent[2].done(ReplyChanged)
+		s.sent[2].done(operation.ReplyChanged)
 		return s
 	}
 
 	s := startRepeat(tickInterval)
 	s.expectSent("[0:b]", "[1:a]")
-	s.now = RequestTimeout - 2*tickInterval
-	s.sent[4].done(ReplyOverloaded)
+	s.now = operation.RequestTimeout - 2*tickInterval
+	s.sent[4].done(operation.ReplyOverloaded)
 	s.expectReply("MGET a b", "-OVERLOADED")
 
-	s = startRepeat(RequestTimeout - MinExecutionTime)
+	s = startRepeat(operation.RequestTimeout - operation.MinExecutionTime)
 	s.expectSent()
 	s.expectReply("MGET a b", "-OVERLOADED")
 }
@@ -39,9 +41,9 @@ func TestSlotMoveBeforePreliminaryReadRefusesNoRead(t *testing.T) {
 	s.runDeferredSteps()
 	for index := 0; index < len(s.submissions); index++ {
 		if next := s.submissions[index]; s.table.Supersedes(next.operation.Claims) {
-			next.done(NewMovedReply(s.table))
+			next.done(operation.NewMovedReply(s.table))
 		} else {
-			next.done(NewExecutedReply([]byte(":3\r\n")))
+			next.done(operation.NewExecutedReply([]byte(":3\r\n")))
 		}
 	}
 	s.expectReply("EXISTS a d b", ":3")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // startUnproposedWrite returns a write of node 0 that waits at the replica of node 1.
@@ -22,7 +23,7 @@ func (s *simulation) runUntilUnknown(write *call) {
 	for write.reply == nil {
 		s.runFor(simulatedStep)
 	}
-	s.expectOutcome(write, ReplyUnknown.Data, 0, 1)
+	s.expectOutcome(write, operation.ReplyUnknown.Data, 0, 1)
 }
 
 func TestAwaitedWriteIsNeverAbandoned(t *testing.T) {
@@ -47,7 +48,7 @@ func TestWriteAtPausedNodeIsAbandonedFromItsUnknownReplyOn(t *testing.T) {
 	s.nodes[1].isPaused = true
 	s.runUntilUnknown(write)
 	s.nodes[1].isPaused = false
-	for ; s.now < write.replyTime+RequestTimeout; s.runFor(simulatedStep) {
+	for ; s.now < write.replyTime+operation.RequestTimeout; s.runFor(simulatedStep) {
 		if !write.isAbandoned() {
 			t.Fatalf("the replica may propose the write %v after its -UNKNOWN", s.now-write.replyTime)
 		}
@@ -76,7 +77,7 @@ func TestUnknownWriteIsNotProposedAfterDisconnectionOfEitherHop(t *testing.T) {
 		write := s.submitWrite(1)
 		s.runFor(tickInterval)
 		s.nodes[hop[0]].core.changeConnection(hop[1], false)
-		if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
+		if s.expectOutcome(write, operation.ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
 			t.Errorf("hop %v: the replica may still propose the write", hop)
 		}
 	}
@@ -100,7 +101,7 @@ func TestReplicaDeadlinePrecedesUnknownReplyOnDelayedLink(t *testing.T) {
 	s.startNode(s.nodes[0])
 	s.runFor(2 * time.Second)
 	write := s.submitWrite(1)
-	if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 1); write.canStartAttempt() {
+	if s.expectOutcome(write, operation.ReplyUnknown.Data, replyLimit, 1); write.canStartAttempt() {
 		t.Error("the replica may still propose the write")
 	}
 }
@@ -109,7 +110,7 @@ func TestKeyOfLostWriteIsBlockedUntilItsReply(t *testing.T) {
 	s, write := startUnproposedWrite(t)
 	s.nodes[0].core.changeConnection(1, false)
 	for write.reply == nil {
-		s.expectOutcome(s.submitWrite(1), replyBehindUnknown.Data, simulatedStep)
+		s.expectOutcome(s.submitWrite(1), operation.ReplyBehindUnknown.Data, simulatedStep)
 	}
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
@@ -121,7 +122,7 @@ func (s *simulation) freezeUntilUnknown(node *simulatedNode, write *call) {
 		s.runFor(simulatedStep)
 	}
 	node.isPaused, node.startTime = false, node.startTime+s.now-freezeTime
-	if !bytes.Equal(write.reply, ReplyUnknown.Data) {
+	if !bytes.Equal(write.reply, operation.ReplyUnknown.Data) {
 		s.t.Fatalf("the write has the reply %q; expected -UNKNOWN", write.reply)
 	}
 }
@@ -149,14 +150,14 @@ func TestWriteThatIsReadAfterFreezeAndClockStepIsAbandoned(t *testing.T) {
 	frozen.isSilent, frozen.isPaused = true, true
 	write := s.submitWrite(1)
 	s.runFor(2 * simulatedStep)
-	frozen.inbound[0].extraDelay = 2 * RequestTimeout // The sender's later messages would end the lease too.
+	frozen.inbound[0].extraDelay = 2 * operation.RequestTimeout // The sender's later messages would end the lease too.
 	s.freezeUntilUnknown(frozen, write)
 	frozen.clockStepCount++
 	if s.runFor(simulatedStep); len(write.replicas) != 1 {
 		t.Errorf("the write arrived at nodes %v; expected node 1", write.replicas)
 	}
 	frozen.inbound[0].extraDelay = 0
-	s.runFor(3 * RequestTimeout)
+	s.runFor(3 * operation.RequestTimeout)
 	later := s.submitWrite(1)
 	if s.runFor(2 * simulatedStep); later.isAbandoned() {
 		t.Error("a write after the step counts as abandoned")
@@ -187,7 +188,7 @@ func TestWriteIsNotPassedOnAfterFreezeBeyondItsUnknownReply(t *testing.T) {
 		if s.runFor(4 * simulatedStep); write.canStartAttempt != nil && write.canStartAttempt() {
 			t.Error("the replica may propose the write after its -UNKNOWN")
 		}
-		s.runFor(RequestTimeout)
+		s.runFor(operation.RequestTimeout)
 		s.nodes[5].isSilent = false
 		s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 	}
@@ -203,7 +204,7 @@ func TestQueuedWriteKeepsItsDeadlineAcrossFreeze(t *testing.T) {
 	frozen.isPaused = true
 	s.runFor(freezeDuration)
 	frozen.isPaused, frozen.startTime, s.nodes[5].inbound[frozen.id].isFull = false, frozen.startTime+freezeDuration, false
-	if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
+	if s.expectOutcome(write, operation.ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
 		t.Error("the replica may propose the write after its -UNKNOWN")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
@@ -230,7 +231,7 @@ func (c *core) receiveEntry(l *link, received *entry, peerClockOffset, echoedSen
 	if c.now >= l.activeUntil {
 		l.heartbeatDueTime = c.now // The next tick announces the shorter interval.
 	}
-	l.activeUntil = c.now + RequestTimeout
+	l.activeUntil = c.now + operation.RequestTimeout
 	received.operation.Deadline = c.startTime.Add(received.deadline - peerClockOffset)
 	received.operation.IsAbandoned = l.lease.hasExpired
 	c.submitOperation(received.session, received.operation, requester{

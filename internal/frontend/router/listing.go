@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
@@ -48,7 +49,7 @@ func needsCut(operation *command.Operation, parts []command.Operation) bool {
 }
 
 // startUndividedListing sends t to a node that serves the partition of part, which takes the cut.
-func (c *core) startUndividedListing(session Session, t *task, part *command.Operation) {
+func (c *core) startUndividedListing(session operation.Session, t *task, part *command.Operation) {
 	if version.IsActiveKnown() && c.isOwnerKnown(part) {
 		t.operation.Partition, t.operation.Claims = part.Partition, nil
 		c.startRequest(session, t)
@@ -61,7 +62,7 @@ func (c *core) startUndividedListing(session Session, t *task, part *command.Ope
 func (r *Router) submitToLocal(s *submission) {
 	if s.operation.Kind == command.KindPartitionRead && len(s.operation.Claims) == 0 {
 		done := s.done
-		r.readListing(s.operation, func(reply []byte) { done(NewExecutedReply(reply)) })
+		r.readListing(s.operation, func(reply []byte) { done(operation.NewExecutedReply(reply)) })
 	} else {
 		s.local.Submit(s.session, s.operation, s.done)
 	}

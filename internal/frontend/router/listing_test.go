@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -21,7 +22,7 @@ func (s *slotScript) answerCut(line string) {
 	if s.runDeferredSteps(); len(s.submissions) != 1 || len(s.submissions[0].operation.Claims) > 0 {
 		s.t.Fatalf("%s has the submissions %+v; expected one without claims", line, s.submissions)
 	}
-	s.submissions[0].done(NewExecutedReply([]byte("+cut\r\n")))
+	s.submissions[0].done(operation.NewExecutedReply([]byte("+cut\r\n")))
 	s.expectReply(line, "+cut")
 	s.expectIdle()
 }
@@ -80,8 +81,8 @@ func TestPartOfAListingIsDividedAgainAfterTheFinalization(t *testing.T) {
 // singleKeyLocal answers each operation as a DBSIZE of one key.
 type singleKeyLocal struct{ echoLocal }
 
-func (*singleKeyLocal) Submit(_ Session, _ command.Operation, done func(Reply)) {
-	done(NewExecutedReply([]byte(":1\r\n")))
+func (*singleKeyLocal) Submit(_ operation.Session, _ command.Operation, done func(operation.Reply)) {
+	done(operation.NewExecutedReply([]byte(":1\r\n")))
 }
 
 func TestListingUnderAnOutdatedClusterVersionReadsACut(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A write is lost if its link fails while it is outstanding. A replica may then still hold it, and propose it after a
@@ -13,7 +14,7 @@ import (
 // lostWrite has left its flow, and awaits its reply.
 type lostWrite struct {
 	task
-	session Session
+	session operation.Session
 	keys    []order.KeyHash // from listRecordedKeys
 	// transaction is nil unless the write is a piece.
 	transaction *transaction
@@ -22,7 +23,7 @@ type lostWrite struct {
 // deferUnknownReply ends an outstanding write whose link has failed. The caller must advance the flow afterwards.
 func (c *core) deferUnknownReply(r *request) {
 	if r.transaction.hasOutcome() {
-		c.answerRequest(r, ReplyUnknown)
+		c.answerRequest(r, operation.ReplyUnknown)
 		return
 	}
 	lost := lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation), transaction: r.transaction}
@@ -83,7 +84,7 @@ func (c *core) answerLostWrites() {
 		}
 		c.requestBytes -= getChargedBytes(&lost.operation)
 		c.countLostKeys(&lost, -1)
-		c.sendReply(lost.requester, ReplyUnknown)
+		c.sendReply(lost.requester, operation.ReplyUnknown)
 		return true
 	})
 	if len(c.lostWrites) == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestAnsweredTransactionBlocksNoKey(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAnsweredTransactionBlocksNoKey(t *testing.T) {
 		s.submitLines("MSET a 1 b 1")
 		s.expectSent("[0:b=1]", "[1:a=1]")
 		losePiece := func() {
-			f := s.flows[flowKey{Session{Number: 1}, 1}]
+			f := s.flows[flowKey{operation.Session{Number: 1}, 1}]
 			s.recoverFlow(f, f.first.number+1)
 			s.expectSent()
 		}
@@ -35,7 +36,7 @@ func TestAnsweredTransactionBlocksNoKey(t *testing.T) {
 }
 
 func TestRuleX25ResultOfATransactionWaitsForItsLastPiece(t *testing.T) {
-	for _, lastReply := range []Reply{replyOK, ReplyUnknown} {
+	for _, lastReply := range []operation.Reply{replyOK, operation.ReplyUnknown} {
 		s := newSlotScript(t)
 		s.submitLines("MSET a 1 b 1")
 		s.expectSent("[0:b=1]", "[1:a=1]")
@@ -50,12 +51,12 @@ func TestRuleX25ResultOfATransactionWaitsForItsLastPiece(t *testing.T) {
 
 // loseFlow fails the route of partition after every request has left this node.
 func (s *slotScript) loseFlow(partition placement.PartitionID) {
-	s.recoverFlow(s.flows[flowKey{Session{Number: 1}, partition}], math.MaxUint64)
+	s.recoverFlow(s.flows[flowKey{operation.Session{Number: 1}, partition}], math.MaxUint64)
 }
 
 // The keys "a" and "d" are in the partition of the lost piece.
 func TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered(t *testing.T) {
-	for _, outcome := range []Reply{replyOK, ReplyOverloaded, NewReturnedReply(ReplyNoQuorum)} {
+	for _, outcome := range []operation.Reply{replyOK, operation.ReplyOverloaded, operation.NewReturnedReply(operation.ReplyNoQuorum)} {
 		s := newSlotScript(t)
 		s.submitLines("MSET a 1 b 1", "GET a")
 		s.expectSent("[0:b=1]", "[1:a=1]", "1:a")
@@ -75,7 +76,7 @@ func TestCommandsBehindLostPieceRunOnceTheTransactionIsAnswered(t *testing.T) {
 func TestCommandsBehindLostPieceAreRefusedIfNoPieceHasAnOutcome(t *testing.T) {
 	for _, endOtherPiece := range []func(*slotScript){
 		func(s *slotScript) { s.loseFlow(0) },
-		func(s *slotScript) { s.sent[0].done(ReplyUnknown) },
+		func(s *slotScript) { s.sent[0].done(operation.ReplyUnknown) },
 	} {
 		s := newSlotScript(t)
 		s.submitLines("MSET a 1 b 1")
@@ -85,8 +86,8 @@ func TestCommandsBehindLostPieceAreRefusedIfNoPieceHasAnOutcome(t *testing.T) {
 		endOtherPiece(s)
 		s.runTick()
 		s.expectSent()
-		s.expectReply("SET a 2", string(replyBehindUnknown.Data))
-		s.now += RequestTimeout
+		s.expectReply("SET a 2", string(operation.ReplyBehindUnknown.Data))
+		s.now += operation.RequestTimeout
 		s.runTick()
 		s.expectReply("MSET a 1 b 1", "-UNKNOWN")
 		s.submitLines("SET a 3")
@@ -102,7 +103,7 @@ func TestAnsweredTransactionReleasesNoKeyOfAnotherLostWrite(t *testing.T) {
 	s.submitLines("SET a 2")
 	s.sent[1].done(replyOK)
 	s.expectSent()
-	s.expectReply("SET a 2", string(replyBehindUnknown.Data))
+	s.expectReply("SET a 2", string(operation.ReplyBehindUnknown.Data))
 }
 
 // Each seed interleaves a pipeline with failures of both routes, ticks and replies. No slot moves.
@@ -113,7 +114,7 @@ func TestRefusalsAfterLostPiecesNameTheirCause(t *testing.T) {
 		var lines []string
 		var outstanding []submission
 		for step := range 120 {
-			switch action, f := random.IntN(12), s.flows[flowKey{Session{Number: 1}, placement.PartitionID(random.IntN(2))}]; {
+			switch action, f := random.IntN(12), s.flows[flowKey{operation.Session{Number: 1}, placement.PartitionID(random.IntN(2))}]; {
 			case action < 5 && step < 30:
 				lines = append(lines, fmt.Sprintf(formats[random.IntN(len(formats))], step))
 				s.submitLines(lines[len(lines)-1])
@@ -123,9 +124,9 @@ func TestRefusalsAfterLostPiecesNameTheirCause(t *testing.T) {
 			case action == 6:
 				s.runTick()
 			case len(outstanding) > 0:
-				reply := NewExecutedReply([]byte(":1\r\n"))
+				reply := operation.NewExecutedReply([]byte(":1\r\n"))
 				if outstanding[0].operation.Participation != nil && random.IntN(2) == 0 {
-					reply = []Reply{ReplyOverloaded, NewReturnedReply(ReplyNoQuorum)}[random.IntN(2)]
+					reply = []operation.Reply{operation.ReplyOverloaded, operation.NewReturnedReply(operation.ReplyNoQuorum)}[random.IntN(2)]
 				}
 				outstanding[0].done(reply)
 				outstanding = outstanding[1:]
@@ -133,13 +134,13 @@ func TestRefusalsAfterLostPiecesNameTheirCause(t *testing.T) {
 			s.runDeferredSteps()
 			outstanding, s.submissions = append(outstanding, s.submissions...), nil
 		}
-		s.now += RequestTimeout
+		s.now += operation.RequestTimeout
 		s.runTick()
 		hasUnknown := false
 		for _, line := range lines {
 			s.expectReply(line, "")
 			reply := s.replies[line]
-			if hasUnknown = hasUnknown || reply == string(ReplyUnknown.Data); reply == "" || reply == string(replyOvertaken.Data) || reply == string(replyBehindUnknown.Data) && !hasUnknown {
+			if hasUnknown = hasUnknown || reply == string(operation.ReplyUnknown.Data); reply == "" || reply == string(operation.ReplyOvertaken.Data) || reply == string(operation.ReplyBehindUnknown.Data) && !hasUnknown {
 				t.Fatalf("seed %d: %s has the reply %q; the replies are %q", seed, line, reply, s.replies)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // placePartition makes one node believe that replicaNodes hold the tests' partition. A node that it names
@@ -60,7 +61,7 @@ func TestRequestOutstandingAtFormerPeerIsAnswered(t *testing.T) {
 func TestNodesThatEachNameTheOtherDoNotForwardInLoop(t *testing.T) {
 	s := newSimulation(t)
 	s.placePartition(s.nodes[1], 0, 3, 5)
-	s.expectOutcome(s.submitWrite(1), ReplyNoQuorum.Data, 3*simulatedStep)
+	s.expectOutcome(s.submitWrite(1), operation.ReplyNoQuorum.Data, 3*simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
@@ -94,9 +95,9 @@ func serializeHeader(c *codec.Coder, h *header) {
 type entry struct {
 	isReply bool
 	number  requestNumber
-	reply   Reply
+	reply   operation.Reply
 
-	session   Session
+	session   operation.Session
 	operation command.Operation
 	deadline  time.Duration // by the sender's clock
 	// isLastHop restricts the request to a replica on the receiver, which checks the link's lease.
@@ -107,7 +108,7 @@ func serializeEntry(c *codec.Coder, e *entry) {
 	codec.Bool(c, &e.isReply)
 	codec.Unsigned(c, &e.number)
 	if e.isReply {
-		serializeReply(c, &e.reply)
+		operation.SerializeReply(c, &e.reply)
 		return
 	}
 	codec.Fixed(c, &e.session.Origin)
@@ -130,7 +131,7 @@ func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 		}
 		entries = append(entries, entry{})
 		last := &entries[len(entries)-1]
-		if serializeEntry(decoder, last); len(last.reply.Data) < len(payload)-len(payload)/8 {
+		if serializeEntry(decoder, last); !operation.IsRefusalReply(last.reply.Data) && len(last.reply.Data) < len(payload)-len(payload)/8 {
 			last.reply.Data = slices.Clone(last.reply.Data)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -47,7 +48,7 @@ func (c *core) forwardRequest(l *link, r *request) {
 }
 
 // forwardReply drops a reply whose requester has restarted or given the request up.
-func (c *core) forwardReply(to requester, reply Reply) {
+func (c *core) forwardReply(to requester, reply operation.Reply) {
 	if l := to.link; l.isConnected && l.peerToken == to.peerToken && c.outboxBytes < 2*c.maxHeldBytes {
 		c.appendEntry(l, &entry{isReply: true, number: to.number, reply: reply})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // switchableLocal serves while isServing is set.
@@ -16,7 +17,7 @@ func (l *switchableLocal) IsServing() bool { return l.isServing }
 
 func TestLateReturnedTransactionGetsNoQuorumOnlyIfAParticipantDidNotServe(t *testing.T) {
 	const partner placement.PartitionID = 1
-	const startDeadline = RequestTimeout - MinExecutionTime
+	const startDeadline = operation.RequestTimeout - operation.MinExecutionTime
 	for _, test := range []struct {
 		isServingAtReturn, isServingAtRefusal bool
 		expected                              string
@@ -36,7 +37,7 @@ func TestLateReturnedTransactionGetsNoQuorumOnlyIfAParticipantDidNotServe(t *tes
 				s.sent[1].done(replyOK)
 				s.expectSent("[0:b=1]", "[1:a=1]")
 				local.isServing = test.isServingAtRefusal
-				s.sent[3].done(ReplyOverloaded)
+				s.sent[3].done(operation.ReplyOverloaded)
 			} else {
 				s.now, local.isServing = startDeadline, test.isServingAtRefusal
 				s.runTick()

@@ -3,6 +3,8 @@ package router
 import (
 	"slices"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // The sender of a forwarded write converts its deadline to this node's clock by a message from this node. If that clock has stood
@@ -20,7 +22,7 @@ func (l *link) recordClockOffset(now time.Duration) {
 	if count := len(l.offsetHistory); count > 0 && (l.offsetHistory[count-1].clockOffset-l.clockOffset).Abs() <= offsetResolution {
 		return
 	}
-	for len(l.offsetHistory) > 1 && l.offsetHistory[1].startTime < now-RequestTimeout {
+	for len(l.offsetHistory) > 1 && l.offsetHistory[1].startTime < now-operation.RequestTimeout {
 		l.offsetHistory = l.offsetHistory[1:]
 	}
 	l.offsetHistory = append(l.offsetHistory, offsetSample{now, l.clockOffset})

@@ -3,6 +3,7 @@ package router
 import (
 	"sync"
 
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
@@ -12,7 +13,7 @@ const replyBatchSize = 16
 
 type localReply struct {
 	request *request
-	reply   Reply
+	reply   operation.Reply
 }
 
 // replyQueue passes the replies of local replicas, in order, to a fiber. So a partition's loop, which bounds the
@@ -27,9 +28,9 @@ type replyQueue struct {
 	queued []localReply
 }
 
-func (r *Router) newLocalCallback(pending *request) func(reply Reply) {
+func (r *Router) newLocalCallback(pending *request) func(reply operation.Reply) {
 	queue := &r.replies
-	return func(reply Reply) {
+	return func(reply operation.Reply) {
 		queue.mutex.Lock()
 		queue.queued = append(queue.queued, localReply{pending, reply})
 		isFirst := len(queue.queued) == 1

@@ -7,13 +7,16 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // refusingLocal refuses every operation before Submit returns.
 type refusingLocal struct{ echoLocal }
 
-func (*refusingLocal) Submit(_ Session, _ command.Operation, done func(Reply)) { done(ReplyOverloaded) }
+func (*refusingLocal) Submit(_ operation.Session, _ command.Operation, done func(operation.Reply)) {
+	done(operation.ReplyOverloaded)
+}
 
 // The first callback stops the reply fiber, as a starved processor can. The later refusals are partly taken and partly queued.
 func TestQueuedRefusalIsNotReplacedByUnknownAtTheDeadline(t *testing.T) {
@@ -37,12 +40,12 @@ func TestQueuedRefusalIsNotReplacedByUnknownAtTheDeadline(t *testing.T) {
 		}
 	}
 	c := router.lockCore()
-	c.readClock = func() time.Duration { return time.Since(c.startTime) + RequestTimeout }
+	c.readClock = func() time.Duration { return time.Since(c.startTime) + operation.RequestTimeout }
 	router.unlockCore()
 	router.runTick()
 	for index := range writeCount {
-		if reply := testutil.ReceiveValue(t, replies); !bytes.Equal(reply, ReplyOverloaded.Data) {
-			t.Fatalf("reply %d is %q; expected %q", index, reply, ReplyOverloaded.Data)
+		if reply := testutil.ReceiveValue(t, replies); !bytes.Equal(reply, operation.ReplyOverloaded.Data) {
+			t.Fatalf("reply %d is %q; expected %q", index, reply, operation.ReplyOverloaded.Data)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
@@ -31,7 +32,7 @@ const (
 // requester is where a reply goes: to done, over link, or to receiveReply.
 type requester struct {
 	// receiveReply runs inside the core, and must not modify a flow.
-	receiveReply func(Reply)
+	receiveReply func(operation.Reply)
 	done         func(reply []byte)
 	link         *link
 	peerToken    token
@@ -80,30 +81,38 @@ type request struct {
 	isRefusedRead bool
 	// transaction is nil unless the request is a piece of one that started at this node.
 	transaction *transaction
-	// refusalData is the Reply.Data with which a replica last returned the request, or empty.
-	refusalData string
+	// returnReason is that with which a replica last returned the request, or NotRefused.
+	returnReason operation.RefusalReason
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
 	isHeldByLocal bool
-	localCallback func(Reply)
+	localCallback func(operation.Reply)
 }
 
 func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
 
 // getLostReply returns the reply to a request that is outstanding at its deadline.
-func (c *core) getLostReply(r *request) Reply {
+func (c *core) getLostReply(r *request) operation.Reply {
 	if r.isWrite() {
-		return ReplyUnknown
+		return operation.ReplyUnknown
 	}
-	return r.getRouteRefusal()
+	return c.getRouteRefusal(r)
 }
 
 // getRouteRefusal returns the reply to a request that its route has lost, or that has waited too long for a route.
 // Only a throttle or a replica's refusal shows that load was the cause.
-func (r *request) getRouteRefusal() Reply {
+func (c *core) getRouteRefusal(r *request) operation.Reply {
 	if r.wasThrottled || r.followsOverload() {
-		return ReplyOverloaded
+		return operation.ReplyOverloaded
 	}
-	return ReplyNoQuorum
+	return c.getNoRouteRefusal(r)
+}
+
+// getNoRouteRefusal returns the reply to a request that no replica has started, and that no replica has refused for its load.
+func (c *core) getNoRouteRefusal(r *request) operation.Reply {
+	if r.state != stateOutstanding && c.isDelayedByPartner(r) && c.isTooLateToStart(&r.task) {
+		return operation.ReplyOverloaded
+	}
+	return operation.ReplyNoQuorum
 }
 
 // isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.

@@ -6,27 +6,22 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A replica that stops serving returns the requests of which no proposal can take effect. The node that they started at
 // waits until nothing else of their flow is outstanding, and then sends them to a replica that serves; see requeueRequests.
 
-// NewReturnedReply returns the reply of a Local to an operation that had no effect, and that another replica may run.
-// The client gets refusal if none does.
-func NewReturnedReply(refusal Reply) Reply {
-	return Reply{Outcome: replica.OutcomeReturned, Data: refusal.Data}
-}
-
-func (c *core) receiveReturnedRequest(r *request, reply Reply) {
+func (c *core) receiveReturnedRequest(r *request, reply operation.Reply) {
 	r.flow.removeFromRoute(r)
-	r.state, r.refusalData = stateReturned, string(reply.Data)
+	r.state, r.returnReason = stateReturned, reply.Reason
 	r.flow.returnedCount++
-	if r.flow.overloadEnd = 0; r.refusalData == string(ReplyOverloaded.Data) {
-		r.flow.overloadEnd = c.now + RequestTimeout - MinExecutionTime
+	if r.flow.overloadEnd = 0; reply.Reason == operation.ReasonOverloaded {
+		r.flow.overloadEnd = c.now + operation.RequestTimeout - operation.MinExecutionTime
 	}
 	if r.transaction != nil {
 		if r.flow.partnerDelayEnd = 0; c.isServedAtOwnSite(r) {
-			r.flow.partnerDelayEnd = c.now + RequestTimeout - MinExecutionTime
+			r.flow.partnerDelayEnd = c.now + operation.RequestTimeout - operation.MinExecutionTime
 		}
 	}
 	c.advanceFlow(r.flow)
@@ -52,12 +47,12 @@ func (c *core) unblockStaleReads(f *flow) {
 	const margin = 4 * tickInterval // covers the period of this check, and the earlier deadline of each hop
 	earlier := f.first
 	for r := f.firstWaiting; r != nil; r = r.next {
-		if r.state != stateWaiting || r.operation.Kind != command.KindStaleRead || c.now+margin < r.deadline-MinExecutionTime {
+		if r.state != stateWaiting || r.operation.Kind != command.KindStaleRead || c.now+margin < r.deadline-operation.MinExecutionTime {
 			continue
 		}
 		for ; earlier != r; earlier = earlier.next {
 			if earlier.state == stateReturned || earlier.state == stateWaiting && earlier.wasReturned() {
-				c.answerRequest(earlier, earlier.getReturnRefusal())
+				c.answerRequest(earlier, c.getReturnRefusal(earlier))
 			}
 		}
 	}
@@ -70,9 +65,14 @@ func (t *transaction) followsOverload() bool {
 	return t != nil && slices.ContainsFunc(t.pieces, func(r *request) bool { return r != nil && r.followsOverload() })
 }
 
-func (r *request) wasReturned() bool { return r.refusalData != "" }
+func (r *request) wasReturned() bool { return r.returnReason != operation.NotRefused }
 
 // getReturnRefusal returns the reply to a returned request that cannot run elsewhere.
-func (r *request) getReturnRefusal() Reply {
-	return Reply{Outcome: replica.OutcomeNoQuorum, Data: []byte(r.refusalData)}
+func (c *core) getReturnRefusal(r *request) operation.Reply {
+	if r.returnReason == operation.ReasonNoQuorum {
+		return c.getNoRouteRefusal(r)
+	}
+	refusal := r.returnReason.GetReply()
+	refusal.Outcome = replica.OutcomeNoQuorum // OutcomeOverloaded would say that the replica has shed it.
+	return refusal
 }

@@ -7,13 +7,14 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // returnPending has node return the operation at index of those that it has not answered, which then has no effect there.
 func (s *simulation) returnPending(node *simulatedNode, index int) {
 	pending := &node.pendingReplies[index]
 	if returned := s.calls[string(pending.reply.Data)]; returned != nil && len(returned.replicas) == 1 && returned.replicas[0] == node.id {
-		returned.replicas, pending.reply = nil, NewReturnedReply(ReplyNoQuorum)
+		returned.replicas, pending.reply = nil, operation.NewReturnedReply(operation.ReplyNoQuorum)
 	}
 }
 
@@ -62,7 +63,7 @@ func TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun(t *testing.T) {
 	s.runFor(replicaLatency / 2)
 	s.returnPending(s.nodes[1], 0)
 	s.returnPending(s.nodes[1], 1)
-	s.expectOutcome(overtaken, ReplyNoQuorum.Data, time.Second)
+	s.expectOutcome(overtaken, operation.ReplyNoQuorum.Data, time.Second)
 	s.expectOutcome(otherKey, nil, time.Second, 1)
 	s.expectOutcome(later, nil, time.Second, 1)
 }
@@ -81,10 +82,10 @@ func TestReturnedWriteIsRefusedBehindAnUnknownWrite(t *testing.T) {
 	s := newSimulation(t)
 	unknown, returned := s.submitWrite(1), s.submitWrite(1)
 	s.runFor(replicaLatency / 2)
-	s.nodes[1].pendingReplies[0].reply = ReplyUnknown
+	s.nodes[1].pendingReplies[0].reply = operation.ReplyUnknown
 	s.returnPending(s.nodes[1], 1)
-	s.expectOutcome(unknown, ReplyUnknown.Data, time.Second, 1)
-	s.expectOutcome(returned, replyBehindUnknown.Data, time.Second)
+	s.expectOutcome(unknown, operation.ReplyUnknown.Data, time.Second, 1)
+	s.expectOutcome(returned, operation.ReplyBehindUnknown.Data, time.Second)
 }
 
 func TestReturnedWriteIsRefusedIfNoReplicaServes(t *testing.T) {
@@ -96,7 +97,7 @@ func TestReturnedWriteIsRefusedIfNoReplicaServes(t *testing.T) {
 	}
 	s.returnPending(s.nodes[1], 0)
 	s.nodes[1].pendingReplies[0].dueTime += 2 * tickInterval
-	s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+	s.expectOutcome(write, operation.ReplyNoQuorum.Data, replyLimit)
 }
 
 func TestReturnedWritesRunOnceAndInOrderDuringRandomFaults(t *testing.T) {
@@ -139,15 +140,15 @@ func TestReturnedWritesRunOnceAndInOrderDuringRandomFaults(t *testing.T) {
 }
 
 func TestLateReturnedWriteKeepsItsRefusalAndStartsNoThrottle(t *testing.T) {
-	const startTimeout = RequestTimeout - MinExecutionTime
-	for _, returnDelay := range []time.Duration{startTimeout - tickInterval, startTimeout + tickInterval, RequestTimeout - 2*tickInterval} {
+	const startTimeout = operation.RequestTimeout - operation.MinExecutionTime
+	for _, returnDelay := range []time.Duration{startTimeout - tickInterval, startTimeout + tickInterval, operation.RequestTimeout - 2*tickInterval} {
 		s := newSimulation(t)
 		write := s.submitWrite(1)
 		s.runFor(replicaLatency / 2)
 		s.nodes[1].isServing = false
 		s.returnPending(s.nodes[1], 0)
 		s.nodes[1].pendingReplies[0].dueTime = write.submitTime + returnDelay
-		s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+		s.expectOutcome(write, operation.ReplyNoQuorum.Data, replyLimit)
 		if len(s.nodes[0].core.throttles) > 0 {
 			t.Errorf("a write that is returned after %v starts a throttle", returnDelay)
 		}
@@ -171,6 +172,6 @@ func TestStaleReadBehindReturnedWriteRunsIfNoReplicaServes(t *testing.T) {
 		s.nodes[1].pendingReplies[0].dueTime = s.now
 		s.runFor(2 * simulatedStep)
 		s.expectOutcome(s.submitOperation(s.nodes[0], 1, command.KindStaleRead, 1), nil, replyLimit, 1)
-		s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+		s.expectOutcome(write, operation.ReplyNoQuorum.Data, replyLimit)
 	}
 }

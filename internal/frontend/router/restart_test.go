@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestPipelinedTransactionsWithLostPiecesRestartInOrder(t *testing.T) {
@@ -33,7 +34,7 @@ func TestTransactionDoesNotRestartBehindALostWriteOfItsKey(t *testing.T) {
 	s.expectSent("[0:b=1]", "[1:a=1]", "1:a=2")
 	s.loseFlow(1)
 	s.returnSent(0)
-	s.expectReply("MSET a 1 b 1", string(ReplyNoQuorum.Data))
+	s.expectReply("MSET a 1 b 1", string(operation.ReplyNoQuorum.Data))
 	s.expectSent()
 }
 
@@ -58,7 +59,7 @@ type dispatchedPiece struct {
 
 // listOutstanding returns the requests that the replica of partition has yet to answer, in order.
 func (s *slotScript) listOutstanding(partition placement.PartitionID) (outstanding []*request) {
-	if f := s.flows[flowKey{Session{Number: 1}, partition}]; f != nil {
+	if f := s.flows[flowKey{operation.Session{Number: 1}, partition}]; f != nil {
 		for r := f.first; r != nil; r = r.next {
 			if r.state == stateOutstanding {
 				outstanding = append(outstanding, r)
@@ -94,7 +95,7 @@ func (h *attemptHistory) checkOrder(lines []string, replies map[string]string) e
 		var effective []dispatchedPiece
 		for _, piece := range pieces {
 			line := lines[piece.attempt.index-1]
-			isRefused, isWrite := strings.HasPrefix(replies[line], "-") && replies[line] != string(ReplyUnknown.Data), piece.operation.Kind == command.KindWrite
+			isRefused, isWrite := strings.HasPrefix(replies[line], "-") && replies[line] != string(operation.ReplyUnknown.Data), piece.operation.Kind == command.KindWrite
 			if piece.attempt.isVoid || !isWrite && replies[line] != fmt.Sprintf("+%p\r\n", piece.attempt) {
 				continue
 			}
@@ -138,16 +139,16 @@ func TestRestartedTransactionsRunOnceAndInOrder(t *testing.T) {
 				}
 				s.loseFlow(partition)
 			default:
-				attempt, reply := h.outstanding[outstanding[0]], NewReturnedReply(ReplyNoQuorum)
+				attempt, reply := h.outstanding[outstanding[0]], operation.NewReturnedReply(operation.ReplyNoQuorum)
 				if attempt.isVoid = attempt.isVoid || !attempt.isExecuted && random.IntN(3) > 0; !attempt.isVoid {
-					attempt.isExecuted, reply = true, NewExecutedReply(fmt.Appendf(nil, "+%p\r\n", attempt))
+					attempt.isExecuted, reply = true, operation.NewExecutedReply(fmt.Appendf(nil, "+%p\r\n", attempt))
 				}
 				delete(h.outstanding, outstanding[0])
 				s.receiveLocalReply(outstanding[0], reply)
 			}
 			h.recordDispatches(s)
 		}
-		s.now += RequestTimeout
+		s.now += operation.RequestTimeout
 		s.runTick()
 		for _, line := range lines {
 			if s.expectReply(line, ""); s.replies[line] == "" {

@@ -27,24 +27,17 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
-
-// Session identifies a client connection in the whole cluster, across restarts too.
-type Session struct {
-	// Origin is drawn at random by the process that accepted the connection.
-	Origin uint64
-	// Number is unique among that process's sessions.
-	Number uint64
-}
 
 // Local is the replica of a partition on this node. No method may block, and each may be
 // called from inside a done callback. Its dynamic type must be comparable.
 type Local interface {
 	// Submit runs an operation and calls done exactly once, from any goroutine, by its Deadline. Calls
 	// of one session are made in order.
-	Submit(session Session, operation command.Operation, done func(Reply))
+	Submit(session operation.Session, operation command.Operation, done func(operation.Reply))
 	// IsServing reports whether the replica expects to complete operations. It is called for every
 	// operation, with the router's lock held, so it should be an atomic load.
 	IsServing() bool
@@ -111,24 +104,24 @@ func New(options Options) *Router {
 
 // Submit routes an operation, and never blocks. While Run runs, done is called exactly once, at most
 // tickInterval after the Deadline, from any goroutine, possibly before Submit returns.
-func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
-	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
+func (r *Router) Submit(session uint64, compiled command.Operation, done func(reply []byte)) {
+	r.lockCore().submitOperation(operation.Session{Origin: r.origin, Number: session}, compiled, requester{done: done})
 	r.unlockCore()
 }
 
 // SubmitFrom is Submit for an operation of a client's connection.
-func (r *Router) SubmitFrom(connection *Connection, operation command.Operation, done func(reply []byte)) {
-	if operation.Kind == command.KindPartitionRead && version.GetActive() < 2 && operation.ListsAllSlots() {
-		done = r.newDividedListingCallback(connection, operation, done)
+func (r *Router) SubmitFrom(connection *Connection, compiled command.Operation, done func(reply []byte)) {
+	if compiled.Kind == command.KindPartitionRead && version.GetActive() < 2 && compiled.ListsAllSlots() {
+		done = r.newDividedListingCallback(connection, compiled, done)
 	}
-	r.lockCore().submitOperation(Session{Origin: r.origin, Number: connection.Session}, operation, requester{done: done, connection: connection})
+	r.lockCore().submitOperation(operation.Session{Origin: r.origin, Number: connection.Session}, compiled, requester{done: done, connection: connection})
 	r.unlockCore()
 }
 
 // SubmitTo is Submit for an operation of the cluster's own, which goes to partition whatever slots that owns.
-func (r *Router) SubmitTo(partition placement.PartitionID, session uint64, operation command.Operation, done func(reply []byte)) {
-	operation.Partition = partition
-	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done, isAddressed: true})
+func (r *Router) SubmitTo(partition placement.PartitionID, session uint64, compiled command.Operation, done func(reply []byte)) {
+	compiled.Partition = partition
+	r.lockCore().submitOperation(operation.Session{Origin: r.origin, Number: session}, compiled, requester{done: done, isAddressed: true})
 	r.unlockCore()
 }
 

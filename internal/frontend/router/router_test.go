@@ -20,24 +20,25 @@ import (
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // echoLocal replies with the payload before Submit returns.
 type echoLocal struct {
-	observe func(session Session, operation command.Operation)
+	observe func(session operation.Session, operation command.Operation)
 }
 
 func (*echoLocal) IsServing() bool { return true }
 
 func (*echoLocal) GetKeyCount() int64 { return 0 }
 
-func (l *echoLocal) Submit(session Session, operation command.Operation, done func(Reply)) {
+func (l *echoLocal) Submit(session operation.Session, compiled command.Operation, done func(operation.Reply)) {
 	if l.observe != nil {
-		l.observe(session, operation)
+		l.observe(session, compiled)
 	}
-	done(NewExecutedReply(operation.Payload))
+	done(operation.NewExecutedReply(compiled.Payload))
 }
 
 // startRouters runs a router, a monitor and a transport for each node, until every link is reachable.
@@ -88,7 +89,7 @@ func TestConcurrentSessionsKeepOrderOverSockets(t *testing.T) {
 	const sessionCount, operationCount = 4, 3000
 	var mutex sync.Mutex
 	lastIndices := map[flowKey]uint64{}
-	routers := startRouters(t, transporttest.NewNetwork(t, 3, 2, 10*time.Millisecond), &echoLocal{func(session Session, operation command.Operation) {
+	routers := startRouters(t, transporttest.NewNetwork(t, 3, 2, 10*time.Millisecond), &echoLocal{func(session operation.Session, operation command.Operation) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		key, index := flowKey{session, placement.PartitionID(operation.Slot / testSlot)}, binary.LittleEndian.Uint64(operation.Payload)

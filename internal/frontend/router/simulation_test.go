@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -59,8 +60,8 @@ type channel struct {
 }
 
 type pendingReply struct {
-	done    func(Reply)
-	reply   Reply
+	done    func(operation.Reply)
+	reply   operation.Reply
 	dueTime time.Duration
 }
 
@@ -86,27 +87,27 @@ func (n *simulatedNode) IsServing() bool { return n.isServing }
 
 func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 
-func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func(Reply)) {
+func (n *simulatedNode) Submit(_ operation.Session, compiled command.Operation, done func(operation.Reply)) {
 	if n.shouldRefuse != nil && n.shouldRefuse() {
-		done(ReplyOverloaded)
+		done(operation.ReplyOverloaded)
 		return
 	}
 	s := n.simulation
-	received := s.calls[string(operation.Payload)]
+	received := s.calls[string(compiled.Payload)]
 	s.arrivalCount++
-	received.isAbandoned = operation.IsAbandoned
+	received.isAbandoned = compiled.IsAbandoned
 	process, isAnswered := n.core, false
 	received.canStartAttempt = func() bool {
-		return !isAnswered && n.core == process && process.readClock() < operation.Deadline.Sub(process.startTime) &&
-			(operation.IsAbandoned == nil || !operation.IsAbandoned())
+		return !isAnswered && n.core == process && process.readClock() < compiled.Deadline.Sub(process.startTime) &&
+			(compiled.IsAbandoned == nil || !compiled.IsAbandoned())
 	}
 	s.checkNoAttemptAfterUnknown(received)
 	received.replicas, received.arrivalTime, received.arrivalIndex = append(received.replicas, n.id), s.now, s.arrivalCount
-	sendReply := func(reply Reply) {
+	sendReply := func(reply operation.Reply) {
 		isAnswered = true
 		done(reply)
 	}
-	n.pendingReplies = append(n.pendingReplies, pendingReply{sendReply, NewExecutedReply(operation.Payload), s.now + replicaLatency})
+	n.pendingReplies = append(n.pendingReplies, pendingReply{sendReply, operation.NewExecutedReply(compiled.Payload), s.now + replicaLatency})
 }
 
 type simulation struct {
@@ -157,8 +158,8 @@ func (s *simulation) startNode(node *simulatedNode) {
 	node.core = newCore(options,
 		func(peer config.NodeID) (time.Duration, bool) { return 2 * getDelay(node.id, peer), true },
 		func(peer config.NodeID) { node.dialRequests = append(node.dialRequests, peer) },
-		func(pending *request) func(Reply) {
-			return func(reply Reply) { node.core.receiveLocalReply(pending, reply) }
+		func(pending *request) func(operation.Reply) {
+			return func(reply operation.Reply) { node.core.receiveLocalReply(pending, reply) }
 		})
 	node.core.readClock = func() time.Duration { return s.now - node.startTime }
 	node.core.readStepCount = func() uint64 { return node.clockStepCount }
@@ -201,7 +202,7 @@ func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind c
 	}
 	s.calls[payload] = submitted
 	origin := uint64(node.startTime) + uint64(node.id)
-	node.core.submitOperation(Session{Origin: origin, Number: session}, submitted.operation, requester{connection: s.connection, done: func(reply []byte) {
+	node.core.submitOperation(operation.Session{Origin: origin, Number: session}, submitted.operation, requester{connection: s.connection, done: func(reply []byte) {
 		if submitted.reply != nil {
 			s.t.Fatalf("operation %q was answered twice", payload)
 		}
@@ -212,7 +213,7 @@ func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind c
 }
 
 func (s *simulation) checkNoAttemptAfterUnknown(checked *call) {
-	if bytes.Equal(checked.reply, ReplyUnknown.Data) && checked.canStartAttempt != nil && checked.canStartAttempt() {
+	if bytes.Equal(checked.reply, operation.ReplyUnknown.Data) && checked.canStartAttempt != nil && checked.canStartAttempt() {
 		s.t.Fatalf("replicas %v may propose write %.20q, %v after its -UNKNOWN", checked.replicas, checked.operation.Payload, s.now-checked.replyTime)
 	}
 }

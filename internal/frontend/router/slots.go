@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // For replicaStartTimeout, a new router assumes that a reachable replica which has not served yet is about to. Clients
@@ -18,14 +19,14 @@ type slotRouting struct {
 	table slotmap.Table
 	// owners has a run for each slot, so that the claims of most operations need no allocation.
 	owners    []slotmap.Run
-	holds     map[Session]*hold
+	holds     map[operation.Session]*hold
 	taskCount uint64
 	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
 	// requests go there too, since a flow would otherwise drain at each change of its route. None of its pieces is nil.
-	remoteTransactions map[Session]*transaction
+	remoteTransactions map[operation.Session]*transaction
 	// spanningReads has the latest unfinished read of each session and key.
-	spanningReads   map[Session]map[order.KeyHash]*spanningRead
-	slotReadIndexes map[Session]slotReadIndex
+	spanningReads   map[operation.Session]map[order.KeyHash]*spanningRead
+	slotReadIndexes map[operation.Session]slotReadIndex
 	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.
 	isInterrupted, hasServed map[slotmap.PartitionID]bool
 }
@@ -124,19 +125,19 @@ func (c *core) mergeTable(table slotmap.Table) bool {
 }
 
 // routeTask sends a task of this node's client to the owners of its slots.
-func (c *core) routeTask(session Session, t *task) {
+func (c *core) routeTask(session operation.Session, t *task) {
 	if len(c.spanningReads) > 0 && c.orderAfterReads(session, t) {
 		return
 	}
-	switch operation := &t.operation; {
-	case operation.Watch != 0: // Its watch may be at a former owner.
-		c.sendReply(t.requester, ReplyChanged)
-	case operation.IsMultiSlot:
+	switch compiled := &t.operation; {
+	case compiled.Watch != 0: // Its watch may be at a former owner.
+		c.sendReply(t.requester, operation.ReplyChanged)
+	case compiled.IsMultiSlot:
 		c.routeMultiSlotTask(session, t)
-	case operation.MaySpanSlots():
+	case compiled.MaySpanSlots():
 		c.routeSplitRead(session, t)
 	default:
-		c.claimSlot(operation)
+		c.claimSlot(compiled)
 		c.startOrHoldTask(session, t)
 	}
 }
@@ -147,10 +148,10 @@ func (c *core) claimSlot(operation *command.Operation) {
 	operation.Partition = operation.Claims[0].Owner
 }
 
-func (c *core) routeSplitRead(session Session, t *task) {
+func (c *core) routeSplitRead(session operation.Session, t *task) {
 	switch parts, partIndexes, err := command.SplitRead(t.operation, c.table); {
 	case err != nil:
-		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
+		c.sendReply(t.requester, operation.NewExecutedReply(formatMergeError(err)))
 	case len(parts) > 1 && t.operation.Kind == command.KindRead:
 		c.startSpanningRead(&spanningRead{task: *t, session: session, parts: parts, partIndexes: partIndexes})
 	case needsCut(&t.operation, parts):
@@ -162,7 +163,7 @@ func (c *core) routeSplitRead(session Session, t *task) {
 
 // startParts takes the results of command.SplitRead, and answers t with the merged replies of the parts.
 // A task with a receiveReply has one part, since routeTaskAgain divides no read.
-func (c *core) startParts(session Session, t *task, parts []command.Operation, partIndexes []uint16) {
+func (c *core) startParts(session operation.Session, t *task, parts []command.Operation, partIndexes []uint16) {
 	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
 		part := t.deriveTask(parts[index], t.requester.receiveReply)
 		part.requester.done = done
@@ -174,7 +175,7 @@ func (c *core) isOwnerKnown(operation *command.Operation) bool {
 	return operation.Claims[0].Version != 0 && c.placement.HasPartition(operation.Partition)
 }
 
-func (c *core) startOrHoldTask(session Session, t *task) {
+func (c *core) startOrHoldTask(session operation.Session, t *task) {
 	if c.isOwnerKnown(&t.operation) && (len(c.holds) == 0 || !c.holds[session].conflictsWith(&t.operation)) {
 		c.startRequest(session, t)
 	} else {
@@ -183,7 +184,7 @@ func (c *core) startOrHoldTask(session Session, t *task) {
 }
 
 // mergeMovedSlots takes a reply with OutcomeMoved.
-func (c *core) mergeMovedSlots(r *request, reply Reply) {
+func (c *core) mergeMovedSlots(r *request, reply operation.Reply) {
 	if !c.table.Supersedes(r.operation.Claims) {
 		if table, err := slotmap.DecodeTable(reply.Data); err == nil {
 			c.mergeTable(table)
@@ -192,9 +193,9 @@ func (c *core) mergeMovedSlots(r *request, reply Reply) {
 }
 
 // handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
-func (c *core) handleMovedReply(r *request, reply Reply) Reply {
+func (c *core) handleMovedReply(r *request, reply operation.Reply) operation.Reply {
 	if c.mergeMovedSlots(r, reply); r.hold == nil { // The table was malformed, or did not supersede the claims.
-		return ReplyNoQuorum
+		return operation.ReplyNoQuorum
 	}
 	r.isMoved = true
 	c.holdTask(r.flow.key.session, &r.task)

@@ -1,13 +1,13 @@
 package router
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // Transactions that share keys are negotiated and executed one after another, so a long chain of repeated reads would outlast its
@@ -18,7 +18,7 @@ import (
 const maxChainLength = 8
 
 // deferWrite reports whether t, which follows the reads earlier, is a write that now waits for them.
-func (c *core) deferWrite(session Session, t *task, earlier []*spanningRead) bool {
+func (c *core) deferWrite(session operation.Session, t *task, earlier []*spanningRead) bool {
 	if t.operation.Kind != command.KindWrite || t.index != c.taskCount || !c.isLongChain(earlier) {
 		return false
 	}
@@ -85,13 +85,13 @@ func (c *core) mergeReads(connected []*spanningRead) bool {
 	for index, member := range members {
 		operations[index] = &member.operation
 	}
-	operation, isMerged := command.MergeReads(operations)
+	compiled, isMerged := command.MergeReads(operations)
 	if !isMerged {
 		return false
 	}
 	merged := &spanningRead{session: members[0].session, members: members}
 	merged.connectedMerge = merged
-	merged.task = *members[0].deriveTask(operation, func(reply Reply) {
+	merged.task = *members[0].deriveTask(compiled, func(reply operation.Reply) {
 		c.deferredSteps = append(c.deferredSteps, func() { c.completeMergedRead(merged, reply) })
 	})
 	merged.index, merged.isMerged = members[len(members)-1].index, true // It follows whatever any member follows.
@@ -110,7 +110,7 @@ func (c *core) mergeReads(connected []*spanningRead) bool {
 }
 
 // completeMergedRead repeats the members one by one after an error that only some of them may have caused, such as the limit of a reply.
-func (c *core) completeMergedRead(merged *spanningRead, reply Reply) {
+func (c *core) completeMergedRead(merged *spanningRead, reply operation.Reply) {
 	if merged.isFinished {
 		return
 	}
@@ -129,15 +129,15 @@ func (c *core) completeMergedRead(merged *spanningRead, reply Reply) {
 }
 
 // splitMergedReply returns a reply for each member, or nil.
-func splitMergedReply(merged *spanningRead, reply Reply) (replies []Reply) {
-	if reply.Outcome == replica.OutcomeOverloaded || bytes.Equal(reply.Data, ReplyNoQuorum.Data) {
-		return slices.Repeat([]Reply{reply}, len(merged.members))
+func splitMergedReply(merged *spanningRead, reply operation.Reply) (replies []operation.Reply) {
+	if reply.Outcome == replica.OutcomeOverloaded || reply.Reason == operation.ReasonNoQuorum {
+		return slices.Repeat([]operation.Reply{reply}, len(merged.members))
 	}
 	count, remainder, err := resp.ParseArrayHeader(reply.Data)
 	for err == nil && count == len(merged.members) && len(replies) < count {
 		var element []byte
 		element, remainder, err = resp.SplitReply(remainder)
-		replies = append(replies, NewExecutedReply(element))
+		replies = append(replies, operation.NewExecutedReply(element))
 	}
 	if err != nil {
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const (
@@ -47,10 +48,10 @@ func TestChangedChainIsRepeatedAsOneTransaction(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines(append(slices.Repeat([]string{chainRead}, chainLength-1), "EXISTS d b")...)
 	s.expectSent(slices.Repeat([]string{"0:b?", "1:d?"}, chainLength)...)
-	s.sent[0].done(ReplyChanged)
+	s.sent[0].done(operation.ReplyChanged)
 	s.expectSent("[0:b]", "[1:d]")
 	for _, watch := range s.sent[1:firstMergedPiece] {
-		watch.done(ReplyChanged)
+		watch.done(operation.ReplyChanged)
 	}
 	s.expectSent()
 	s.answerMergedRead(formatChainReply())
@@ -103,7 +104,7 @@ func TestMergedReadBeyondALimitIsRepeatedOneByOne(t *testing.T) {
 
 func TestRefusalOfAMergedReadReachesEachMember(t *testing.T) {
 	s := submitMergedChain(t)
-	s.sent[firstMergedPiece].done(ReplyOverloaded)
+	s.sent[firstMergedPiece].done(operation.ReplyOverloaded)
 	s.expectSent("1:d=1")
 	s.expectReply(chainRead, "-OVERLOADED")
 	s.expectReply("EXISTS d b", "-OVERLOADED")
@@ -113,7 +114,7 @@ func TestChangedReadWaitsForAnEarlierMergedRead(t *testing.T) {
 	s := submitMergedChain(t)
 	s.submitLines("EXISTS b a")
 	s.expectSent("0:b?", "1:a?")
-	s.sent[len(s.sent)-1].done(ReplyChanged)
+	s.sent[len(s.sent)-1].done(operation.ReplyChanged)
 	s.expectSent()
 	s.answerMergedRead(formatChainReply())
 	s.expectSent("[0:b]", "[1:a]", "1:d=1")
@@ -121,15 +122,15 @@ func TestChangedReadWaitsForAnEarlierMergedRead(t *testing.T) {
 
 func TestMergedReadIsNotAcceptedForAMemberBehindAnUnknownWrite(t *testing.T) {
 	s := submitMergedChain(t)
-	s.blockSessionKeys(Session{Number: 1}, []order.KeyHash{order.HashKey([]byte("b"))}, chainLength-1)
+	s.blockSessionKeys(operation.Session{Number: 1}, []order.KeyHash{order.HashKey([]byte("b"))}, chainLength-1)
 	s.pruneUnknownWrites()
 	s.answerMergedRead(formatChainReply())
-	s.expectReply(chainRead, string(replyBehindUnknown.Data))
+	s.expectReply(chainRead, string(operation.ReplyBehindUnknown.Data))
 }
 
 func TestDeferredWriteIsRefusedOnceItIsTooLateToStart(t *testing.T) {
 	s := submitMergedChain(t)
-	s.now += RequestTimeout - MinExecutionTime
+	s.now += operation.RequestTimeout - operation.MinExecutionTime
 	s.answerMergedRead(formatChainReply())
 	s.expectSent()
 	s.expectReply("SET d 1", "-OVERLOADED")
@@ -189,7 +190,7 @@ func TestChangedReadsBehindAMergedReadAllocateLinearMemory(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for _, watch := range slices.Backward(s.sent[firstWatch:]) {
-		watch.done(ReplyChanged)
+		watch.done(operation.ReplyChanged)
 	}
 	s.expectSent()
 	runtime.ReadMemStats(&after)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
@@ -14,7 +15,7 @@ import (
 // See spanning_start.go for the order of their snapshots, spanning_chain.go for long chains of reads, and spanning_script.go for scripts.
 
 // orderAfterReads precedes the routing of t, and reports whether it has started t itself.
-func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
+func (c *core) orderAfterReads(session operation.Session, t *task) (isStarted bool) {
 	earlier, operation := c.listEarlierReads(session, t), &t.operation
 	isPlainRead := operation.Kind == command.KindRead && !operation.HasScript && !operation.IsMultiSlot && t.requester.receiveReply == nil
 	switch {
@@ -32,7 +33,7 @@ func (c *core) orderAfterReads(session Session, t *task) (isStarted bool) {
 }
 
 // listEarlierReads returns the latest unfinished read on each key that t may access.
-func (c *core) listEarlierReads(session Session, t *task) (earlier []*spanningRead) {
+func (c *core) listEarlierReads(session operation.Session, t *task) (earlier []*spanningRead) {
 	addRead := func(read *spanningRead) {
 		if read != nil && read.index < t.index && (len(earlier) == 0 || earlier[len(earlier)-1] != read) {
 			earlier = append(earlier, read)
@@ -71,12 +72,12 @@ func (c *core) startDependentRead(read *spanningRead) {
 	switch c.linkRead(read); {
 	case hasSeveralKeys && !c.areOwnersKnown(read.parts), c.holds[read.session].conflictsWith(&read.operation):
 		read.awaitedCount = 1 // It takes no snapshot.
-		c.failSpanningRead(read, ReplyChanged)
+		c.failSpanningRead(read, operation.ReplyChanged)
 	case hasSeveralKeys:
 		c.startWatches(read)
 	default:
 		c.scheduleSnapshots(read)
-		c.routeTask(read.session, read.deriveTask(read.operation, func(reply Reply) { c.completeRead(read, reply) }))
+		c.routeTask(read.session, read.deriveTask(read.operation, func(reply operation.Reply) { c.completeRead(read, reply) }))
 	}
 }
 
@@ -89,7 +90,7 @@ func (c *core) linkRead(read *spanningRead) {
 }
 
 // completeRead takes the reply of each part, or one reply for the whole read.
-func (c *core) completeRead(read *spanningRead, replies ...Reply) {
+func (c *core) completeRead(read *spanningRead, replies ...operation.Reply) {
 	if read.replies != nil || read.hasChanged {
 		return
 	}
@@ -128,7 +129,7 @@ func (c *core) repeatConnectedReads(read *spanningRead) {
 	slices.SortFunc(connected, compareReads)
 	for _, next := range connected {
 		if next.isWrite() && c.isTooLateToStart(&next.task) {
-			c.sendReply(next.requester, ReplyOverloaded)
+			c.sendReply(next.requester, operation.ReplyOverloaded)
 		} else {
 			c.routeTaskAgain(next.session, &next.task)
 		}
@@ -156,7 +157,7 @@ func iterateConnectedReads(reads ...*spanningRead) iter.Seq[*spanningRead] {
 
 // routeTaskAgain is routeTask for a task that later ones of its session may follow already. They would not be ordered with a
 // new spanningRead, so a read that is now on several partitions runs as a transaction.
-func (c *core) routeTaskAgain(session Session, t *task) {
+func (c *core) routeTaskAgain(session operation.Session, t *task) {
 	if operation := &t.operation; operation.Kind == command.KindRead && operation.MaySpanSlots() {
 		operation.IsMultiSlot = true
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestDependentReadThatAMoveDividesRunsAsATransaction(t *testing.T) {
@@ -32,7 +33,7 @@ func TestReplyToDividedDependentReadIsMergedInsideTheCore(t *testing.T) {
 	s.refuseAsMoved(5)
 	s.runDeferredSteps()
 	for index := 0; index < len(s.submissions); index++ {
-		s.submissions[index].done(NewExecutedReply([]byte(":2\r\n")))
+		s.submissions[index].done(operation.NewExecutedReply([]byte(":2\r\n")))
 		s.runDeferredSteps()
 	}
 	// A completion runs without the router's lock, so it must find nothing left to change.
@@ -83,7 +84,7 @@ func TestReadBeforeALostPieceIsNotSentAgain(t *testing.T) {
 	s.submitLines("GET a", "GET d", "MGET a b", "SET b 1")
 	s.expectSent("1:a", "1:d", "0:b?", "1:a?", "[0:b]", "0:b=1", "[1:a]")
 	s.answerSent(3, "+OK\r\n")
-	s.recoverFlow(s.flows[flowKey{Session{Number: 1}, 1}], 1)
+	s.recoverFlow(s.flows[flowKey{operation.Session{Number: 1}, 1}], 1)
 	s.expectSent("1:d")
 	s.answerSent(4, "*2\r\n+a\r\n+b\r\n")
 	s.expectReply("MGET a b", "*2")
@@ -98,11 +99,11 @@ func (s *slotScript) forwardLines(lines ...string) *flow {
 	index := 0
 	for _, sent := range sender.submissions {
 		if name := fmt.Sprint(index); sent.operation.Partition == 1 && sent.operation.Kind != command.KindStaleRead {
-			s.submitOperation(Session{Number: 1}, sent.operation, requester{link: s.getLink(1), receiveReply: func(reply Reply) { s.replies[name] = string(reply.Data) }})
+			s.submitOperation(operation.Session{Number: 1}, sent.operation, requester{link: s.getLink(1), receiveReply: func(reply operation.Reply) { s.replies[name] = string(reply.Data) }})
 			index++
 		}
 	}
-	return s.flows[flowKey{Session{Number: 1}, 1}]
+	return s.flows[flowKey{operation.Session{Number: 1}, 1}]
 }
 
 func TestForwardedReadBeforeALostPieceIsNotSentAgain(t *testing.T) {
@@ -119,7 +120,7 @@ func TestForwardedReadBeforeARefusedPieceIsNotSentAgain(t *testing.T) {
 	s := newSlotScript(t)
 	f := s.forwardLines("GET a", "MGET a b", "SET b 1")
 	s.expectSent("1:a", "[1:a]")
-	s.sent[1].done(ReplyNoQuorum)
+	s.sent[1].done(operation.ReplyNoQuorum)
 	s.recoverFlow(f, 1)
 	s.expectSent()
 	s.expectReply("0", "-NOQUORUM")

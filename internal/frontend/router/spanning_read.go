@@ -1,28 +1,25 @@
 package router
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // An MGET or EXISTS on several partitions is a snapshot. Each partition first starts a watch of its keys, and the parts are
-// sent once all have. A part whose keys have changed since is refused, and the whole read then runs as a transaction.
+// sent once all have. A part whose keys have changed since gets ReplyChanged, and the whole read then runs as a transaction.
 // So it does if one part's tombstone expires another part's key.
 // See journal/design/transaction-routing.md.
-
-// ReplyChanged is that refusal. No client of this node gets it.
-var ReplyChanged = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
 
 // spanningRead is such a read, or a later read of its session and keys, until it is answered or repeated.
 type spanningRead struct {
 	task
-	session     Session
+	session     operation.Session
 	parts       []command.Operation
 	partIndexes []uint16
 	// predecessors are the session's latest earlier reads on its keys. successors is the inverse relation.
@@ -31,7 +28,7 @@ type spanningRead struct {
 	members, changedSuccessors []*spanningRead
 	// connectedMerge caches a merged read that this one is, or is ordered with. So no search for one visits a chain twice.
 	connectedMerge *spanningRead
-	replies        []Reply
+	replies        []operation.Reply
 	watch          command.WatchID
 	// awaitedCount is the number of watches and preliminary reads without a successful reply.
 	awaitedCount                                             int
@@ -59,8 +56,8 @@ func (c *core) startWatches(read *spanningRead) {
 }
 
 // deriveAwaitedTask returns a task that awaitedCount includes.
-func (c *core) deriveAwaitedTask(read *spanningRead, operation command.Operation) *task {
-	return read.deriveTask(operation, func(reply Reply) {
+func (c *core) deriveAwaitedTask(read *spanningRead, compiled command.Operation) *task {
+	return read.deriveTask(compiled, func(reply operation.Reply) {
 		if reply.Outcome != replica.OutcomeExecuted {
 			c.failSpanningRead(read, reply)
 		} else if read.awaitedCount--; read.awaitedCount == 0 {
@@ -76,14 +73,14 @@ func (c *core) hasMovedPart(read *spanningRead) bool {
 
 func (c *core) startReadParts(read *spanningRead) {
 	if c.hasMovedPart(read) {
-		c.failSpanningRead(read, ReplyChanged)
+		c.failSpanningRead(read, operation.ReplyChanged)
 		return
 	}
-	replies, pendingCount := make([]Reply, len(read.parts)), len(read.parts)
+	replies, pendingCount := make([]operation.Reply, len(read.parts)), len(read.parts)
 	var merged command.ExpiryBounds
 	for index := 0; index < len(read.parts) && !read.isFinished; index++ {
 		read.parts[index].Watch = read.watch
-		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply Reply) {
+		c.startOrHoldTask(read.session, read.deriveTask(read.parts[index], func(reply operation.Reply) {
 			var bounds command.ExpiryBounds
 			reply.Data, bounds = command.CutExpiryBounds(reply.Data)
 			merged.MergeBounds(bounds)
@@ -91,7 +88,7 @@ func (c *core) startReadParts(read *spanningRead) {
 			case resp.Type(reply.Data[0]) == resp.TypeError:
 				c.failSpanningRead(read, reply)
 			case merged.HasConflict():
-				c.failSpanningRead(read, ReplyChanged)
+				c.failSpanningRead(read, operation.ReplyChanged)
 			case pendingCount == 0:
 				c.completeRead(read, replies...)
 			}
@@ -99,8 +96,8 @@ func (c *core) startReadParts(read *spanningRead) {
 	}
 }
 
-func (c *core) failSpanningRead(read *spanningRead, reply Reply) {
-	if bytes.Equal(reply.Data, ReplyChanged.Data) {
+func (c *core) failSpanningRead(read *spanningRead, reply operation.Reply) {
+	if reply.Reason == operation.ReasonChanged {
 		read.hasChanged, c.deferredSteps = true, append(c.deferredSteps, func() { c.repeatChangedRead(read) })
 	} else {
 		c.completeRead(read, reply)

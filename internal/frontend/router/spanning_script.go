@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A script may access any key of its slots, so it follows each spanningRead with one of those slots, and no other.
@@ -29,7 +30,7 @@ func (read *spanningRead) listRegisteredKeys() []order.KeyHash {
 }
 
 // listReadsInSlots returns the unfinished reads of session that script must follow, possibly with duplicates.
-func (c *core) listReadsInSlots(session Session, script *command.Operation) (reads []*spanningRead) {
+func (c *core) listReadsInSlots(session operation.Session, script *command.Operation) (reads []*spanningRead) {
 	index := c.slotReadIndexes[session]
 	if index == nil {
 		index = slotReadIndex{}

@@ -1,6 +1,10 @@
 package router
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/operation"
+)
 
 func TestSnapshotOfOnePartitionFollowsThatOfAnEarlierRead(t *testing.T) {
 	for _, later := range []struct{ line, watch, part string }{
@@ -34,7 +38,7 @@ func TestFailedReadDelaysNoLaterSnapshot(t *testing.T) {
 	s.expectSent("0:b?", "1:a?", "1:ad?")
 	s.sent[2].done(replyOK)
 	s.expectSent()
-	s.sent[0].done(ReplyOverloaded)
+	s.sent[0].done(operation.ReplyOverloaded)
 	s.expectSent("1:ad")
 	s.expectReply("MGET a b", "-OVERLOADED")
 }

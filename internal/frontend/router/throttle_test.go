@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // offerWrites offers countPerStep writes at node 0 in each step, and returns those that its throttle passed.
@@ -45,7 +46,7 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			if count := len(s.nodes[0].core.throttles); count != 0 {
 				t.Errorf("%d throttles remain 600 ms after the overload; expected 0", count)
 			}
-			const removalDelay = SheddingDuration + tickInterval
+			const removalDelay = operation.SheddingDuration + tickInterval
 			if count := len(s.offerWrites(offeredPerStep, removalDelay)); count != offeredPerStep*int(removalDelay/simulatedStep) {
 				t.Errorf("only %d writes passed from 600 ms after the overload; expected all", count)
 			}
@@ -103,8 +104,8 @@ func TestThrottlePassesNothingMoreToAReplicaThatStopsAnswering(t *testing.T) {
 		t.Errorf("%d writes passed in 2 s without a reply; expected 0", count)
 	}
 	s.nodes[0].inbound[1].isStalled = true
-	s.offerWrites(1, RequestTimeout-2*time.Second)
-	s.expectOutcome(read, ReplyOverloaded.Data, replyLimit, 1)
+	s.offerWrites(1, operation.RequestTimeout-2*time.Second)
+	s.expectOutcome(read, operation.ReplyOverloaded.Data, replyLimit, 1)
 }
 
 func TestThrottleRefusesPartOfABurstAfterAPause(t *testing.T) {
@@ -136,10 +137,10 @@ func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {
 }
 
 func TestRefusalOfLateCommandStartsNoThrottle(t *testing.T) {
-	for timeout, expectedCount := range map[time.Duration]int{MinExecutionTime + tickInterval/2: 0, RequestTimeout: 1} {
+	for timeout, expectedCount := range map[time.Duration]int{operation.MinExecutionTime + tickInterval/2: 0, operation.RequestTimeout: 1} {
 		s := newSimulation(t)
 		s.timeout, s.nodes[1].shouldRefuse = timeout, func() bool { return true }
-		s.expectOutcome(s.submitWrite(1), ReplyOverloaded.Data, tickInterval)
+		s.expectOutcome(s.submitWrite(1), operation.ReplyOverloaded.Data, tickInterval)
 		if count := len(s.nodes[0].core.throttles); count != expectedCount {
 			t.Errorf("the refusal of a command with a timeout of %v started %d throttles; expected %d", timeout, count, expectedCount)
 		}
@@ -167,13 +168,13 @@ func TestRefusalAfterAStallThrottlesNoLaterBurst(t *testing.T) {
 	s.nodes[1].limitRate(0)
 	s.nodes[0].inbound[1].isStalled = true
 	write := s.submitWrite(1)
-	s.runFor(SheddingDuration)
+	s.runFor(operation.SheddingDuration)
 	s.nodes[1].shouldRefuse, s.nodes[0].inbound[1].isStalled = nil, false
 	s.runFor(tickInterval)
 	if count := len(s.offerWrites(2000, simulatedStep)); count != 2000 {
 		t.Errorf("%d commands of the burst passed; expected all 2000", count)
 	}
-	s.expectOutcome(write, ReplyOverloaded.Data, time.Second)
+	s.expectOutcome(write, operation.ReplyOverloaded.Data, time.Second)
 }
 
 // No tick follows the refusal, so the throttle that it starts still exists.
@@ -181,8 +182,8 @@ func TestTimeoutOfAnOldCommandThrottlesNoBurst(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("SET a 1")
 	s.expectSent("1:a=1")
-	s.now += RequestTimeout - tickInterval
-	s.sent[0].done(ReplyOverloaded)
+	s.now += operation.RequestTimeout - tickInterval
+	s.sent[0].done(operation.ReplyOverloaded)
 	for index := range 2 * minCreditCount {
 		if s.shouldRefuse(1, slotmap.GetSlot([]byte("d"))) {
 			t.Fatalf("command %d of the burst is refused; expected no refusal", index)

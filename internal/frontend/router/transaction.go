@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // immediateDispatchCount is the number of dispatches of a transaction after which each further one waits for a tick.
@@ -17,7 +18,7 @@ const immediateDispatchCount = 3
 // dispatched together, to one site, under a new ID each time. A refusal of any piece proves that no piece takes effect.
 type transaction struct {
 	task
-	session Session
+	session operation.Session
 	// pieces has nil in place of each answered request.
 	pieces []*request
 	// pendingCount is the number of pieces without a reply. That of a lost write comes only at its deadline.
@@ -26,7 +27,7 @@ type transaction struct {
 	dispatchCount int
 	dispatchTime  time.Duration
 	// deferredReply is the result of a write, from its first piece's reply until its last one's.
-	deferredReply *Reply
+	deferredReply *operation.Reply
 	// remote is valid while the transaction is in remoteTransactions.
 	remote *link
 	// lostCount is the number of lost pieces that a hold awaited. successors has the values of overtakingKeys for the keys of the lost pieces.
@@ -37,10 +38,10 @@ type transaction struct {
 }
 
 // routeMultiSlotTask starts t as one request if one partition owns its slots, and otherwise as a transaction.
-func (c *core) routeMultiSlotTask(session Session, t *task) {
+func (c *core) routeMultiSlotTask(session operation.Session, t *task) {
 	groups, err := command.GroupKeysBySlot(t.operation.Payload)
 	if err != nil {
-		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
+		c.sendReply(t.requester, operation.NewExecutedReply(formatMergeError(err)))
 		return
 	}
 	t.operation.Claims = make(slotmap.Table, 0, len(groups))
@@ -58,7 +59,7 @@ func (c *core) routeMultiSlotTask(session Session, t *task) {
 		t.operation.Partition = parts[0].Partition
 		c.startRequest(session, t)
 	case len(c.throttles) > 0 && slices.ContainsFunc(parts, isThrottled):
-		c.sendReply(t.requester, ReplyOverloaded)
+		c.sendReply(t.requester, operation.ReplyOverloaded)
 	default:
 		c.startTransaction(&transaction{task: *t, session: session, pendingCount: len(parts)}, parts)
 	}
@@ -75,7 +76,7 @@ func (c *core) areOwnersKnown(parts []command.Operation) bool {
 
 func (c *core) startTransaction(t *transaction, parts []command.Operation) {
 	command.ConvertToPieces(parts, &t.operation, rand.Uint64())
-	receiveReply := func(reply Reply) { c.receivePieceReply(t, reply) }
+	receiveReply := func(reply operation.Reply) { c.receivePieceReply(t, reply) }
 	for _, part := range parts {
 		piece := c.addRequest(t.session, t.deriveTask(part, receiveReply))
 		piece.transaction, t.pieces = t, append(t.pieces, piece)
@@ -84,13 +85,13 @@ func (c *core) startTransaction(t *transaction, parts []command.Operation) {
 }
 
 // deriveTask returns a task with the order and the deadline of t.
-func (t *task) deriveTask(operation command.Operation, receiveReply func(Reply)) *task {
+func (t *task) deriveTask(operation command.Operation, receiveReply func(operation.Reply)) *task {
 	return &task{operation: operation, requester: requester{receiveReply: receiveReply}, submitTime: t.submitTime, deadline: t.deadline, index: t.index, wasHeld: t.wasHeld}
 }
 
 // receivePieceReply answers t with its first result or refusal, or else with ReplyUnknown after the last piece. The result of
 // a write also waits for the last piece, since each piece's reply shows that its partition has synced the inputs (rule X25).
-func (c *core) receivePieceReply(t *transaction, reply Reply) {
+func (c *core) receivePieceReply(t *transaction, reply operation.Reply) {
 	if t.pendingCount--; t.pendingCount == 0 && t.deferredReply != nil {
 		c.sendReply(t.requester, *t.deferredReply)
 	}
@@ -138,14 +139,14 @@ func (c *core) advanceTransaction(t *transaction) {
 	switch {
 	case slices.Contains(t.pieces, nil):
 		if !c.restartTransaction(t) && (!t.mayRestart() || !t.hasDispatchedPiece()) {
-			c.refusePieces(t, ReplyNoQuorum)
+			c.refuseUnroutedPieces(t)
 		}
 	case t.hasDispatchedPiece():
 	case slices.ContainsFunc(t.pieces, (*request).mustEnterHold):
 		c.moveTransactionToHold(t)
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.flow.firstWaiting != r || r.flow.returnedCount > 0 }):
 	case slices.ContainsFunc(t.pieces, c.isBehindUnknownWrite):
-		c.refusePieces(t, replyBehindUnknown)
+		c.refusePieces(t, operation.ReplyBehindUnknown)
 	case t.dispatchCount >= immediateDispatchCount && c.now-t.dispatchTime < tickInterval:
 	default:
 		c.dispatchTransaction(t)
@@ -165,17 +166,24 @@ func (c *core) moveTransactionToHold(t *transaction) {
 			r.isMoved = true
 		}
 	}
-	c.refusePieces(t, Reply{})
+	c.refusePieces(t, operation.Reply{})
 }
 
 // refusePieces answers the pieces that no replica holds.
-func (c *core) refusePieces(t *transaction, refusal Reply) {
+func (c *core) refusePieces(t *transaction, refusal operation.Reply) {
 	for _, r := range t.pieces {
 		if r != nil && r.state != stateOutstanding {
 			c.scheduleHold(r.hold)
 			c.answerRequest(r, refusal)
 			c.advanceFlow(r.flow)
 		}
+	}
+}
+
+// refuseUnroutedPieces is refusePieces for a transaction that has found no site, or has lost a piece.
+func (c *core) refuseUnroutedPieces(t *transaction) {
+	if index := slices.IndexFunc(t.pieces, func(r *request) bool { return r != nil && r.state != stateOutstanding }); index >= 0 {
+		c.refusePieces(t, c.getNoRouteRefusal(t.pieces[index]))
 	}
 }
 
@@ -190,13 +198,13 @@ func (c *core) dispatchTransaction(t *transaction) {
 	}
 	switch {
 	case c.isTooLateToStart(&t.task) && hasSite && t.pieces[0].queueTime == c.now: // It has not waited for a route.
-		c.refusePieces(t, ReplyOverloaded)
+		c.refusePieces(t, operation.ReplyOverloaded)
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
-		c.refusePieces(t, ReplyNoQuorum)
+		c.refuseUnroutedPieces(t)
 	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(getRoute(r)) }):
 	case remote != nil && c.waitForBudget(t, remote):
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
-		c.refusePieces(t, ReplyOverloaded)
+		c.refusePieces(t, operation.ReplyOverloaded)
 	default:
 		t.dispatchCount, t.dispatchTime = t.dispatchCount+1, c.now
 		participation := &command.Participation{TransactionID: rand.Uint64() | 1, Partitions: t.pieces[0].operation.Participation.Partitions}
@@ -222,7 +230,7 @@ func (c *core) waitForBudget(t *transaction, remote *link) bool {
 
 // findRemoteTransaction returns the transaction whose site the other requests of session use, or nil. They return to this
 // site as soon as it serves all of its participants, because a write on a fallback route is lost if that route's site fails.
-func (c *core) findRemoteTransaction(session Session) *transaction {
+func (c *core) findRemoteTransaction(session operation.Session) *transaction {
 	if t := c.remoteTransactions[session]; t != nil && !c.isServedAtOwnSite(t.pieces[0]) {
 		return t
 	}

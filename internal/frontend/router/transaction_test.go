@@ -3,10 +3,10 @@ package router
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
-var replyOK = NewExecutedReply([]byte("+OK\r\n"))
+var replyOK = operation.NewExecutedReply([]byte("+OK\r\n"))
 
 func TestWriteOnSlotsOfOnePartitionIsOneRequest(t *testing.T) {
 	s := newSlotScript(t)
@@ -28,10 +28,10 @@ func TestTransactionsArePipelinedInOrder(t *testing.T) {
 }
 
 func TestReplyOfTransactionFollowsFromItsPieces(t *testing.T) {
-	returned := NewReturnedReply(ReplyNoQuorum)
-	for _, test := range []struct{ first, second, expected Reply }{
-		{replyOK, ReplyUnknown, replyOK}, {ReplyUnknown, replyOK, replyOK}, {ReplyUnknown, ReplyUnknown, ReplyUnknown},
-		{ReplyUnknown, ReplyOverloaded, ReplyOverloaded}, {returned, ReplyRestoring, ReplyRestoring}, {returned, ReplyUnknown, ReplyNoQuorum},
+	returned := operation.NewReturnedReply(operation.ReplyNoQuorum)
+	for _, test := range []struct{ first, second, expected operation.Reply }{
+		{replyOK, operation.ReplyUnknown, replyOK}, {operation.ReplyUnknown, replyOK, replyOK}, {operation.ReplyUnknown, operation.ReplyUnknown, operation.ReplyUnknown},
+		{operation.ReplyUnknown, operation.ReplyOverloaded, operation.ReplyOverloaded}, {returned, operation.ReplyRestoring, operation.ReplyRestoring}, {returned, operation.ReplyUnknown, operation.ReplyNoQuorum},
 	} {
 		s := newSlotScript(t)
 		s.submitLines("MSET a 1 b 1")
@@ -83,13 +83,13 @@ func TestTransactionKeepsItsOrderWhileASlotMoves(t *testing.T) {
 }
 
 func TestOvertakenTransactionIsRefused(t *testing.T) {
-	for _, refusal := range []Reply{NewReturnedReply(ReplyNoQuorum), NewMovedReply(moveKey("a", 0))} {
+	for _, refusal := range []operation.Reply{operation.NewReturnedReply(operation.ReplyNoQuorum), operation.NewMovedReply(moveKey("a", 0))} {
 		for _, answerOrder := range [][]int{{0, 1, 2}, {1, 0, 2}, {2, 0, 1}, {2, 1, 0}} {
 			s := newSlotScript(t)
 			s.submitLines("MSET a 1 b 1", "SET b 2")
 			s.expectSent("[0:b=1]", "0:b=2", "[1:a=1]")
 			for _, index := range answerOrder {
-				s.sent[index].done([]Reply{{Outcome: replica.OutcomeReturned, Data: ReplyNoQuorum.Data}, replyOK, refusal}[index])
+				s.sent[index].done([]operation.Reply{operation.NewReturnedReply(operation.ReplyNoQuorum), replyOK, refusal}[index])
 				s.expectSent()
 			}
 			s.expectReply("MSET a 1 b 1", "-NOQUORUM")
@@ -104,9 +104,9 @@ func TestTransactionBehindUnknownWriteIsRefused(t *testing.T) {
 	s.expectSent("1:a=1", "1:d=2")
 	s.returnSent(1)
 	s.submitLines("MSET a 3 b 3")
-	s.sent[0].done(ReplyUnknown)
+	s.sent[0].done(operation.ReplyUnknown)
 	s.expectSent("1:d=2")
-	s.expectReply("MSET a 3 b 3", string(replyBehindUnknown.Data))
+	s.expectReply("MSET a 3 b 3", string(operation.ReplyBehindUnknown.Data))
 }
 
 func TestReadOfSeveralPartitionsStartsAfterAllWatches(t *testing.T) {
@@ -128,7 +128,7 @@ func TestChangedReadOfSeveralPartitionsBecomesATransaction(t *testing.T) {
 	s.submitLines("MGET a b")
 	s.answerWatches("0:b?", "1:a?")
 	s.expectSent("0:b", "1:a")
-	s.sent[2].done(NewExecutedReply(ReplyChanged.Data))
+	s.sent[2].done(operation.Reply{Reason: operation.ReasonChanged, Data: operation.ReplyChanged.Data})
 	s.answerSent(3, "*1\r\n+old\r\n")
 	s.expectSent("[0:b]", "[1:a]")
 	s.answerSent(4, "*2\r\n+a\r\n+b\r\n")
@@ -142,7 +142,7 @@ func TestReadOfSeveralPartitionsIsNeverRepeatedAfterALaterCommand(t *testing.T) 
 		s := newSlotScript(t)
 		s.submitLines("MGET a b", later)
 		s.expectSent("0:b?", "1:a?", "[0:b]", "[1:a]", sent)
-		s.sent[0].done(ReplyChanged)
+		s.sent[0].done(operation.ReplyChanged)
 		s.expectSent()
 		s.answerSent(2, "*2\r\n+a\r\n+b\r\n")
 		s.expectReply("MGET a b", "*2\r\n+a\r\n+b\r\n")
@@ -162,7 +162,7 @@ func TestLaterReadsAreRepeatedWithAReadOfSeveralPartitions(t *testing.T) {
 			s.answerSent(index, ":1\r\n")
 		}
 		if hasChanged {
-			s.sent[5].done(NewExecutedReply(ReplyChanged.Data))
+			s.sent[5].done(operation.Reply{Reason: operation.ReasonChanged, Data: operation.ReplyChanged.Data})
 			s.expectSent("[0:b]", "[1:a]", "1:a", "[0:b]", "[1:d]")
 			continue
 		}

@@ -5,22 +5,19 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // A write that got ReplyUnknown may still run on its route, after anything that takes another route. So no task of its
 // session and keys that the router had by then is handed over, wherever it has waited. Connection covers later tasks.
 
 type sessionKey struct {
-	session Session
+	session operation.Session
 	key     order.KeyHash
 }
 
-// replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
-var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
-
 // recordUnknownWrite blocks the keys of t for its connection, and for the tasks of its session through lastIndex.
-func (c *core) recordUnknownWrite(session Session, t *task, lastIndex uint64) {
+func (c *core) recordUnknownWrite(session operation.Session, t *task, lastIndex uint64) {
 	keys := listRecordedKeys(&t.operation)
 	c.blockSessionKeys(session, keys, lastIndex)
 	if t.requester.connection != nil {
@@ -28,7 +25,7 @@ func (c *core) recordUnknownWrite(session Session, t *task, lastIndex uint64) {
 	}
 }
 
-func (c *core) blockSessionKeys(session Session, keys []order.KeyHash, lastIndex uint64) {
+func (c *core) blockSessionKeys(session operation.Session, keys []order.KeyHash, lastIndex uint64) {
 	for _, key := range keys {
 		c.unknownWrites[sessionKey{session, key}] = lastIndex
 	}

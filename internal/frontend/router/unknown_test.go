@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,11 +22,11 @@ func TestHeldCommandIsRefusedBehindUnknownWrite(t *testing.T) {
 		s.mergeTable(moveKey("a", 0))
 		s.submitLines(line)
 		s.expectSent("1:d=1", "1:ad")
-		s.sent[0].done(ReplyUnknown)
+		s.sent[0].done(operation.ReplyUnknown)
 		s.runTick()
-		s.sent[1].done(ReplyNoQuorum)
+		s.sent[1].done(operation.ReplyNoQuorum)
 		s.expectSent()
-		s.expectReply(line, string(replyBehindUnknown.Data))
+		s.expectReply(line, string(operation.ReplyBehindUnknown.Data))
 		s.expectIdle()
 		s.submitLines("SET d 3")
 		s.expectSent("1:d=3")
@@ -36,15 +37,15 @@ func TestUnknownWriteIsRecordedWhileOnlyHeldTasksRemain(t *testing.T) {
 	s := newSlotScript(t)
 	s.submitLines("SET a 1", "SET a 2")
 	s.expectSent("1:a=1", "1:a=2")
-	s.sent[0].done(ReplyUnknown)
-	s.sent[1].done(NewMovedReply(moveKey("a", 7)))
+	s.sent[0].done(operation.ReplyUnknown)
+	s.sent[1].done(operation.NewMovedReply(moveKey("a", 7)))
 	s.runTick()
 	known := moveKey("a", 0)
 	known[0].Version++
 	s.mergeTable(known)
 	s.runTick()
 	s.expectSent()
-	s.expectReply("SET a 2", string(replyBehindUnknown.Data))
+	s.expectReply("SET a 2", string(operation.ReplyBehindUnknown.Data))
 	if len(s.unknownWrites) > 0 {
 		t.Errorf("an idle router has %d entries in unknownWrites", len(s.unknownWrites))
 	}
@@ -63,9 +64,9 @@ func TestNoWriteIsHandedOverBehindUnknownWriteDuringRandomSlotMoves(t *testing.T
 			switch action := random.IntN(12); {
 			case action < 3:
 				line := fmt.Sprint("SET ", key, " ", step)
-				operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
+				compiled, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
 				testutil.RequireNoError(t, err)
-				submitSteps[string(operation.Payload)] = step
+				submitSteps[string(compiled.Payload)] = step
 				s.submitLines(line)
 			case action == 3:
 				s.submitLines("MGET a b d")
@@ -79,15 +80,15 @@ func TestNoWriteIsHandedOverBehindUnknownWriteDuringRandomSlotMoves(t *testing.T
 				s.runTick()
 			case len(outstanding) > 0:
 				index := random.IntN(len(outstanding))
-				answered, reply := outstanding[index], ReplyNoQuorum
+				answered, reply := outstanding[index], operation.ReplyNoQuorum
 				outstanding = slices.Delete(outstanding, index, index+1)
 				switch isWrite := answered.operation.Kind == command.KindWrite; {
 				case isWrite && random.IntN(3) == 0:
-					reply, unknownSteps[answered.operation.Keys[0]] = ReplyUnknown, step
+					reply, unknownSteps[answered.operation.Keys[0]] = operation.ReplyUnknown, step
 				case table.Supersedes(answered.operation.Claims):
-					reply = NewMovedReply(table)
+					reply = operation.NewMovedReply(table)
 				case isWrite:
-					reply = NewExecutedReply([]byte("+OK\r\n"))
+					reply = operation.NewExecutedReply([]byte("+OK\r\n"))
 				}
 				answered.done(reply)
 			}

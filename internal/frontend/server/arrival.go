@@ -8,9 +8,9 @@ const (
 	maxUnreadBytes = 512 << 10
 	// arrivalMarkBytes is the least distance between two marks.
 	arrivalMarkBytes = maxUnreadBytes / 16
-	// progressAllowance exceeds the latency of a cluster without overload. With router.RequestTimeout it stays well below 4 s.
+	// progressAllowance exceeds the latency of a cluster without overload. With operation.RequestTimeout it stays well below 4 s.
 	progressAllowance = 400 * time.Millisecond
-	// defaultWatchTimeout, router.RequestTimeout and the router's tick add up to less than 4 s.
+	// defaultWatchTimeout, operation.RequestTimeout and the router's tick add up to less than 4 s.
 	defaultWatchTimeout = 650 * time.Millisecond
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/audit"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -33,7 +33,7 @@ func TestReplicatedSettingIsAuditedBeforeItsProposal(t *testing.T) {
 	countText := logAuditToFile(t, &options)
 	options.Backend = backendFunc(func(_ command.Operation, done func([]byte)) {
 		recordCounts <- countText(`action=config|set outcome=started count=1 detail="notify-keyspace-events KEA"`)
-		done(router.ReplyNoQuorum.Data)
+		done(operation.ReplyNoQuorum.Data)
 	})
 	startServer(t, options).connectClient().runScript("CONFIG SET notify-keyspace-events KEA => NOQUORUM...")
 	if count := testutil.ReceiveValue(t, recordCounts); count != 1 {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -99,19 +99,19 @@ func TestDrainEndsABlockedConnectionWithoutEffect(t *testing.T) {
 func TestWaitOutlastsRefusedProbesButNotAnUnknownPop(t *testing.T) {
 	var probeCount atomic.Int32
 	var lastProbeTime atomic.Pointer[time.Time]
-	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+	server := startServerWithBackend(t, backendFunc(func(compiled command.Operation, done func([]byte)) {
 		switch {
-		case operation.Kind == command.KindStaleRead && probeCount.Add(1) < 3:
-			done(router.ReplyOverloaded.Data)
-		case operation.Kind == command.KindStaleRead:
+		case compiled.Kind == command.KindStaleRead && probeCount.Add(1) < 3:
+			done(operation.ReplyOverloaded.Data)
+		case compiled.Kind == command.KindStaleRead:
 			lastProbeTime.Store(new(time.Now()))
 			done([]byte(":1\r\n"))
 		case probeCount.Load() == 0:
 			done([]byte("*-1\r\n"))
-		case operation.Deadline.Before(lastProbeTime.Load().Add(newTestOptions().RequestTimeout)):
+		case compiled.Deadline.Before(lastProbeTime.Load().Add(newTestOptions().RequestTimeout)):
 			done([]byte("-ERR the wait has shortened the request timeout\r\n"))
 		default:
-			done(router.ReplyUnknown.Data)
+			done(operation.ReplyUnknown.Data)
 		}
 	}))
 	client := server.connectClient()

@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // formatExecCall returns the FCALL onetrip_exec that runs lines.
@@ -58,7 +58,7 @@ func TestSoleCommandOfCallRepliesWithAnArrayInBothProtocols(t *testing.T) {
 }
 
 func TestRefusalOfSoleCommandIsTheErrorOfTheCall(t *testing.T) {
-	server := startServerWithBackend(t, backendFunc(func(_ command.Operation, done func([]byte)) { done(router.ReplyOverloaded.Data) }))
+	server := startServerWithBackend(t, backendFunc(func(_ command.Operation, done func([]byte)) { done(operation.ReplyOverloaded.Data) }))
 	server.connectClient().runScript(formatExecCall("RESOLVE a id 1")+" => OVERLOADED...", formatExecCall("STALEGET a")+" => OVERLOADED...")
 }
 

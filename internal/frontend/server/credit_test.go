@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -24,10 +24,10 @@ func TestCreditsLimitCommandsOfUnknownCostAfterShortReplies(t *testing.T) {
 			testutil.ReceiveValue(t, backend)(replyOK)
 			client.expectReplies("OK")
 		}
-		client.sendCommands(slices.Repeat([]string{line}, router.InitialCreditCount+1)...)
+		client.sendCommands(slices.Repeat([]string{line}, operation.InitialCreditCount+1)...)
 		server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) == p.inFlightCount })
-		if len(backend) != router.InitialCreditCount {
-			t.Errorf("%s: %d operations are in flight, expected %d", line, len(backend), router.InitialCreditCount)
+		if len(backend) != operation.InitialCreditCount {
+			t.Errorf("%s: %d operations are in flight, expected %d", line, len(backend), operation.InitialCreditCount)
 		}
 	}
 }
@@ -52,7 +52,7 @@ func TestDeletedLongValuesDoNotLimitWrites(t *testing.T) {
 // The server has no table of stored lengths, as for the values of another node.
 func TestLongValuesOfAnotherNodeLimitWritesInFlight(t *testing.T) {
 	const expectedCount = maxInFlightBytes / rowformat.MaxValueBytes
-	for name, cheapWriteCount := range map[string]int{"initial credits": 0, "grown credits": router.InitialCreditCount} {
+	for name, cheapWriteCount := range map[string]int{"initial credits": 0, "grown credits": operation.InitialCreditCount} {
 		t.Run(name, func(t *testing.T) {
 			backend := newManualBackend()
 			server := startServerWithBackend(t, backend)

@@ -12,9 +12,9 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/network/security/securitytest"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -84,7 +84,7 @@ func TestRecordingCallDoesNotAllocate(t *testing.T) {
 	server := startServer(t, newTestOptions())
 	server.slowLog.SetCapacity(1)
 	c, arguments := &connection{server: server.Server, call: callRecord{server: server.Server}}, bytes.Fields([]byte("SET seat held"))
-	for _, reply := range [][]byte{replyOK, router.ReplyOverloaded.Data} {
+	for _, reply := range [][]byte{replyOK, operation.ReplyOverloaded.Data} {
 		if count := testing.AllocsPerRun(1000, func() {
 			c.beginCall(command.Lookup(arguments[0]), arguments)
 			(&request{call: c.call.cloneRecord()}).finishCall(reply)

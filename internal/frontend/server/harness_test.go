@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 const testTimeout = time.Minute
@@ -192,7 +192,7 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 func startServerWithMaxWait(t testing.TB, backend Backend, maxWait time.Duration) *testServer {
 	t.Helper()
 	options := newTestOptions()
-	options.Backend, options.RequestTimeout = backend, router.MinExecutionTime+maxWait
+	options.Backend, options.RequestTimeout = backend, operation.MinExecutionTime+maxWait
 	options.WatchTimeout = 0 // the default
 	return startServer(t, options)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
@@ -76,7 +76,7 @@ func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, er
 	c.receivedBytes += uint64(size)
 	c.releaseRefusedSlots()
 	c.hasFilledBuffer = size == len(buffer)
-	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-router.MinExecutionTime, time.Now)
+	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-operation.MinExecutionTime, time.Now)
 	c.pipeline.reader.SetBacklogged(size == len(buffer) && time.Since(c.arrivals.arrivalTime) > progressAllowance)
 	return size, err
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // RefusalCodes are the error codes with which the cluster, not the command, fails.
@@ -24,7 +24,7 @@ func (r *RefusalCounts) countReply(reply []byte, hasScript bool) {
 }
 
 func isRefusalOfCluster(reply []byte) bool {
-	return router.IsRefusalReply(reply) || &reply[0] == &replyReadDiscarded[0] || &reply[0] == &replyWriteDiscarded[0] || command.IsUnknownTimeReply(reply)
+	return operation.IsRefusalReply(reply) || &reply[0] == &replyReadDiscarded[0] || &reply[0] == &replyWriteDiscarded[0] || command.IsUnknownTimeReply(reply)
 }
 
 // findRefusalCode returns an index of RefusalCodes, or -1.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -14,11 +14,11 @@ import (
 func startRefusingServer(t *testing.T, refusalCount int32) *testServer {
 	var operationCount atomic.Int32
 	memory := newMemoryBackend()
-	return startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+	return startServerWithBackend(t, backendFunc(func(compiled command.Operation, done func([]byte)) {
 		if operationCount.Add(1) <= refusalCount {
-			done(router.ReplyNoQuorum.Data)
+			done(operation.ReplyNoQuorum.Data)
 		} else {
-			done(memory.executeOperation(operation))
+			done(memory.executeOperation(compiled))
 		}
 	}))
 }

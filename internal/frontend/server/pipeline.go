@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -194,7 +195,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	p.inFlightCount--
 	isRefused := findRefusalCode(reply) >= 0
 	// A reply at a deadline has no time left to wait for the readers of other connections.
-	isOverdue := isRefused && p.head == r && time.Since(r.arrivalTime) >= router.RequestTimeout-router.MinExecutionTime
+	isOverdue := isRefused && p.head == r && time.Since(r.arrivalTime) >= operation.RequestTimeout-operation.MinExecutionTime
 	if !isRefused {
 		p.answeredArrivalTime = r.arrivalTime
 		if !r.sampleStart.IsZero() {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func startServerWithReply(t *testing.T, reply []byte) *testServer {
@@ -14,7 +14,7 @@ func startServerWithReply(t *testing.T, reply []byte) *testServer {
 
 func TestRefusalOfBullMQResultNamesAConnectionError(t *testing.T) {
 	moveToFinished := "eval return 14 {q}:wait {q}:active {q}:prioritized {q}:events {q}:stalled" + strings.Repeat(" {q}:other", 9)
-	for _, refusal := range []router.Reply{router.ReplyNoQuorum, router.ReplyOverloaded, router.ReplyUnknown} {
+	for _, refusal := range []operation.Reply{operation.ReplyNoQuorum, operation.ReplyOverloaded, operation.ReplyUnknown} {
 		expected := " => " + strings.TrimSpace(string(refusal.Data[1:]))
 		startServerWithReply(t, refusal.Data).connectClient().runScript(
 			moveToFinished+expected+bullMQRetrySuffix, strings.Replace(moveToFinished, ":stalled", ":other", 1)+expected)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // In a resent pipeline, a refused write runs after a later one that only repeats its recorded reply. So once a write that may have a
@@ -69,9 +69,9 @@ func (c *connection) shedCommand(arguments [][]byte) {
 		for index, key := range keys {
 			slots[index] = slotmap.GetSlot(key)
 		}
-		c.addRefusedSlots(slots, router.ReplyOverloaded.Data)
+		c.addRefusedSlots(slots, operation.ReplyOverloaded.Data)
 	}
-	c.queueReply(router.ReplyOverloaded.Data)
+	c.queueReply(operation.ReplyOverloaded.Data)
 }
 
 // refuseOperation answers the current command, whose operation has not been submitted.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
@@ -65,14 +65,14 @@ func TestRefusalEndsForGoRedisWhileARequestIsInFlight(t *testing.T) {
 	for library, expected := range map[string]string{"go-redis": "OK", "redis-py": "NOQUORUM ..."} {
 		pendingReads := make(chan func([]byte), 1)
 		var hasRefused atomic.Bool
-		client := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		client := startServerWithBackend(t, backendFunc(func(compiled command.Operation, done func([]byte)) {
 			switch {
-			case operation.Kind != command.KindWrite:
+			case compiled.Kind != command.KindWrite:
 				pendingReads <- done
 			case hasRefused.Swap(true):
 				done(replyOK)
 			default:
-				done(router.ReplyNoQuorum.Data)
+				done(operation.ReplyNoQuorum.Data)
 			}
 		})).connectLibrary(library)
 		client.sendCommands("ONCE held SET seat held", "GET first")
@@ -88,14 +88,14 @@ func TestRefusalEndsForGoRedisWhileARequestIsInFlight(t *testing.T) {
 func TestRefusalStopsGoRedisWriteAfterAFlushBetweenRequests(t *testing.T) {
 	const flushBytes, requestBytes = 32 << 10, 128
 	pendingReads := make(chan func([]byte), 1)
-	client := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+	client := startServerWithBackend(t, backendFunc(func(compiled command.Operation, done func([]byte)) {
 		switch {
-		case operation.Kind != command.KindWrite:
+		case compiled.Kind != command.KindWrite:
 			pendingReads <- done
-		case bytes.Contains(operation.Payload, []byte("sold")):
+		case bytes.Contains(compiled.Payload, []byte("sold")):
 			done(replyOK)
 		default:
-			done(router.ReplyNoQuorum.Data)
+			done(operation.ReplyNoQuorum.Data)
 		}
 	})).connectLibrary("go-redis")
 	var lines []string

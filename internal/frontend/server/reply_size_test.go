@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -28,7 +28,7 @@ func TestRecordedSizesLimitReadsAfterShortReplies(t *testing.T) {
 		"stale read":        {[]exchange{longWrite}, "STALEGET a", true},
 		"returned":          {[]exchange{{"GET a", longReply}}, "GET a", true},
 		"after TTL":         {[]exchange{longWrite, {"TTL a", replyOK}}, "GET a", true},
-		"after a refusal":   {[]exchange{longWrite, {"GET a", router.ReplyOverloaded.Data}}, "GET a", true},
+		"after a refusal":   {[]exchange{longWrite, {"GET a", operation.ReplyOverloaded.Data}}, "GET a", true},
 		"collection":        {[]exchange{{"HGETALL a", longReply}, {"HGET a b", replyOK}}, "HGETALL a", true},
 		"shortened":         {[]exchange{longWrite, {"GET a", replyOK}}, "GET a", false},
 		"metadata":          {[]exchange{longWrite}, "TTL a", false},

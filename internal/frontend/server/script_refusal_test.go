@@ -5,14 +5,14 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 func TestErrorOfScriptCountsAsNoRefusal(t *testing.T) {
 	options, replies := newTestOptions(), make(chan []byte, 1)
 	options.Backend = backendFunc(func(_ command.Operation, done func([]byte)) { done(<-replies) })
 	server := startServer(t, options)
-	for index, refusal := range []router.Reply{router.ReplyNoQuorum, router.ReplyOverloaded, router.ReplyUnknown} {
+	for index, refusal := range []operation.Reply{operation.ReplyNoQuorum, operation.ReplyOverloaded, operation.ReplyUnknown} {
 		code := RefusalCodes[index]
 		for _, reply := range [][]byte{[]byte("-" + code + " seat\r\n"), bytes.Clone(refusal.Data), refusal.Data} {
 			replies <- reply

@@ -31,6 +31,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/slowlog"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -88,7 +89,7 @@ type Options struct {
 	// WriteTimeout is how long a client may read nothing, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
-	// RequestTimeout is the time from a request's arrival to its deadline. It defaults to router.RequestTimeout.
+	// RequestTimeout is the time from a request's arrival to its deadline. It defaults to operation.RequestTimeout.
 	RequestTimeout time.Duration
 	// WatchTimeout is how long the EXECs of one pipeline may wait for their WATCHes in all. It defaults to 650 ms.
 	WatchTimeout time.Duration
@@ -159,7 +160,7 @@ func New(options Options) *Server {
 	if options.LoginTimeout == 0 {
 		options.LoginTimeout = defaultLoginTimeout
 	}
-	options.RequestTimeout = cmp.Or(options.RequestTimeout, router.RequestTimeout)
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, operation.RequestTimeout)
 	options.WatchTimeout = cmp.Or(options.WatchTimeout, defaultWatchTimeout)
 	options.MaxOrderWait = cmp.Or(options.MaxOrderWait, defaultMaxOrderWait)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // spanningKeysPerOperation keys of a read of several slots count as one operation in flight. That bounds their entries in the router.
@@ -61,16 +62,16 @@ func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
 	return err
 }
 
-// shouldShed reports whether the current command, which is on slot, must get router.ReplyOverloaded.
+// shouldShed reports whether the current command, which is on slot, must get operation.ReplyOverloaded.
 func (c *connection) shouldShed(slot uint16) bool {
 	return c.arrivals.isExpired || c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
 }
 
 // refuseIfOverloaded queues the reply to operation if the backend sheds it, and reports whether it did.
-func (c *connection) refuseIfOverloaded(operation *command.Operation) bool {
-	isRefused := c.shouldShed(operation.Slot)
+func (c *connection) refuseIfOverloaded(compiled *command.Operation) bool {
+	isRefused := c.shouldShed(compiled.Slot)
 	if isRefused {
-		c.refuseOperation(operation, router.ReplyOverloaded.Data)
+		c.refuseOperation(compiled, operation.ReplyOverloaded.Data)
 	}
 	return isRefused
 }
@@ -89,39 +90,39 @@ func (c *connection) waitToStart(isReadyLocked func() bool) bool {
 	})
 }
 
-func (c *connection) submitOperation(operation command.Operation, needsArrayHeader bool) {
-	if c.refuseIfOvertaken(&operation) {
+func (c *connection) submitOperation(compiled command.Operation, needsArrayHeader bool) {
+	if c.refuseIfOvertaken(&compiled) {
 		return
 	}
-	if !c.waitForCapacity(&operation) {
-		c.refuseOperation(&operation, router.ReplyOverloaded.Data)
+	if !c.waitForCapacity(&compiled) {
+		c.refuseOperation(&compiled, operation.ReplyOverloaded.Data)
 		return
 	}
-	if refusal := c.findEarlierRefusal(&operation); refusal != nil {
-		c.refuseOperation(&operation, refusal)
+	if refusal := c.findEarlierRefusal(&compiled); refusal != nil {
+		c.refuseOperation(&compiled, refusal)
 		return
 	}
 	var sampleStart time.Time
-	if operation.Kind == command.KindWrite {
-		sampleStart = c.paceWrite(computeWriteCost(&operation))
+	if compiled.Kind == command.KindWrite {
+		sampleStart = c.paceWrite(computeWriteCost(&compiled))
 	}
-	if operation.IsPublication {
+	if compiled.IsPublication {
 		sampleStart = time.Now()
 	}
-	operation.Deadline = c.getDeadline()
-	r := c.queueOperations(nil, operation)
+	compiled.Deadline = c.getDeadline()
+	r := c.queueOperations(nil, compiled)
 	r.sampleStart, r.needsArrayHeader = sampleStart, needsArrayHeader
-	c.server.options.Backend.SubmitFrom(&c.routing, operation, r.done)
+	c.server.options.Backend.SubmitFrom(&c.routing, compiled, r.done)
 }
 
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
 	if !c.waitForCapacity(&operations[0]) {
-		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
+		refusal, r := &fanOut{replies: [][]byte{operation.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
-		c.call.recordReply(router.ReplyOverloaded.Data)
-		c.pipeline.appendComplete(r, router.ReplyOverloaded.Data)
+		c.call.recordReply(operation.ReplyOverloaded.Data)
+		c.pipeline.appendComplete(r, operation.ReplyOverloaded.Data)
 		return refusal
 	}
 	results := &fanOut{merge: merge, replies: make([][]byte, len(operations)), pendingCount: len(operations)}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -184,9 +184,9 @@ func TestReportedWatchFailureRefusesTheNextTransaction(t *testing.T) {
 func TestWatchRefusedBehindFullPipelineRefusesOnlyTheNextTransaction(t *testing.T) {
 	const readCount = 300
 	memory, reads := newMemoryBackend(), newManualBackend()
-	server := startServerWithMaxWait(t, backendFunc(func(operation command.Operation, done func([]byte)) {
-		if operation.Kind == command.KindWrite {
-			memory.SubmitFrom(nil, operation, done)
+	server := startServerWithMaxWait(t, backendFunc(func(compiled command.Operation, done func([]byte)) {
+		if compiled.Kind == command.KindWrite {
+			memory.SubmitFrom(nil, compiled, done)
 		} else {
 			reads <- done
 		}
@@ -201,7 +201,7 @@ func TestWatchRefusedBehindFullPipelineRefusesOnlyTheNextTransaction(t *testing.
 		return requestCount > readCount
 	})
 	for range len(reads) {
-		(<-reads)(router.ReplyOverloaded.Data)
+		(<-reads)(operation.ReplyOverloaded.Data)
 	}
 	client.expectReplies(slices.Repeat([]string{"OVERLOADED ..."}, readCount+1)...)
 	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")

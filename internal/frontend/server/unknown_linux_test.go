@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -20,14 +21,14 @@ import (
 // passes the test a function that answers it with ReplyUnknown.
 type unknownBackend chan func()
 
-func (b unknownBackend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
-	if connection.IsBlocked(&operation) {
-		done(router.ReplyNoQuorum.Data)
+func (b unknownBackend) SubmitFrom(connection *router.Connection, compiled command.Operation, done func(reply []byte)) {
+	if connection.IsBlocked(&compiled) {
+		done(operation.ReplyNoQuorum.Data)
 		return
 	}
 	b <- func() {
-		connection.BlockKeys(operation.Keys)
-		done(router.ReplyUnknown.Data)
+		connection.BlockKeys(compiled.Keys)
+		done(operation.ReplyUnknown.Data)
 	}
 }
 

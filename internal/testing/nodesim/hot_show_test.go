@@ -16,7 +16,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
@@ -62,7 +62,7 @@ func (l *showLoad) runConnection(ctx context.Context, c *Cluster, site, firstInd
 	replies, floor := resp.NewReplyReader(socket), c.scenario.Workload.Topology.GetFloor(knowledge.Site(site))
 	for index := firstIndex; getDueTime(index) < hotShowDuration; index += l.connectionCount {
 		reply, err := replies.ReadEncoded()
-		isRefused := bytes.Equal(reply, router.ReplyOverloaded.Data)
+		isRefused := bytes.Equal(reply, operation.ReplyOverloaded.Data)
 		if err != nil || !isRefused && resp.Type(reply[0]) == resp.TypeError {
 			return fmt.Errorf("a %s write at site %d has the reply %q and the error %w", l.name, site, reply, err)
 		}
