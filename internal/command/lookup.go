@@ -114,6 +114,21 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 	return keys, nil
 }
 
+// FindKeys is GetKeys for a command whose spec is known. It returns no key if the arguments are invalid. The result may alias
+// arguments, so that the most frequent commands need no allocation.
+func FindKeys(spec *registry.Spec, arguments [][]byte) (keys [][]byte) {
+	switch {
+	case !registry.MatchArity(spec.Arity, len(arguments)):
+	case spec.Class == registry.ClassCall:
+		keys, _, _ = splitCallKeys(arguments)
+	case spec.FindKeys == nil && spec.ParseToken == nil && spec.KeyStep != 0 && spec.LastKey == spec.FirstKey && spec.FirstKey < len(arguments):
+		keys = arguments[spec.FirstKey : spec.FirstKey+1]
+	default:
+		keys, _ = GetKeys(arguments)
+	}
+	return keys
+}
+
 // typicalKeyCount is the number of keys of one command whose indexes need no allocation.
 const typicalKeyCount = 8
 

@@ -30,7 +30,7 @@ func (n *node) setUpMonitoring() {
 	n.addRoutes(n.reporter.ListRoutes()...)
 	n.metrics.MustRegister(&metrics.Collector{
 		GetView: source.GetView, GetMachine: n.views.GetMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
-		GetClockDoubt: source.GetClockDoubt, PubSub: n.pubSub,
+		GetClockDoubt: source.GetClockDoubt, PubSub: n.pubSub, Router: n.router,
 		GetLog: func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.storage.GetFileSystem(), Logger: n.logger,
 	})
 }

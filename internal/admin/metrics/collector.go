@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/pubsub"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/platform/version"
@@ -41,6 +42,7 @@ type Collector struct {
 	Reporter   *report.Reporter
 	Totals     *telemetry.Totals
 	Server     *server.Server
+	Router     *router.Router
 	PubSub     *pubsub.Hub
 	Monitor    *clock.Monitor
 	// GetClockDoubt is that of report.Node.
@@ -99,6 +101,10 @@ func (c *Collector) collectOperations(s scrape) {
 		s.addCounter("onetrip_errors_total", "Availability errors that this node sent to its clients.",
 			c.Server.Refusals[index].Load(), "error", strings.ToLower(code))
 	}
+	const forwardedHelp = "Operations of this node's clients that it sent to another node, by that node's site."
+	forwarded := c.Router.GetForwardCounts()
+	s.addCounter("onetrip_forwarded_operations_total", forwardedHelp, forwarded.OwnSite, "destination", "own_site")
+	s.addCounter("onetrip_forwarded_operations_total", forwardedHelp, forwarded.OtherSite, "destination", "other_site")
 	collectCommands(s, &c.Server.Statistics)
 	s.addGauge("onetrip_client_connections", "Open client connections.", float64(c.Server.GetConnectionCount()))
 	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(c.Server.GetConnectionLimit()))

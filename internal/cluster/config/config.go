@@ -19,6 +19,17 @@ const (
 	DefaultStaleReadLimit = 5 * time.Second
 )
 
+// ShardTopology selects the masters that shard addresses show. The zero value is ShardTopologyHandshake.
+type ShardTopology string
+
+const (
+	// ShardTopologyHandshake shows one master to each client that sends HELLO or a library name, and runs its commands on several slots.
+	ShardTopologyHandshake ShardTopology = "handshake"
+	// ShardTopologyOwners shows each node as the master of its slots, which saves the hop inside the site. It is not the default, because
+	// programs may send commands on several slots to a shard address. Use it for new clusters. See journal/design/shard-topology.md.
+	ShardTopologyOwners ShardTopology = "owners"
+)
+
 // NodeID is the index of a node in Cluster.Nodes.
 type NodeID uint16
 
@@ -37,7 +48,7 @@ type Node struct {
 	ClientAddress string
 	PeerAddress   string
 	AdminAddress  string
-	// ShardAddress is optional. A cluster client that connects to it is shown the owners of the slots.
+	// ShardAddress is optional. Cluster.ShardTopology decides what a cluster client is shown there.
 	ShardAddress  string
 	DataDirectory string
 	// The addresses that the node binds. An empty one is the advertised address.
@@ -102,7 +113,8 @@ type Cluster struct {
 	// off by more can give stale reads. Set it where a time service bounds that error. See journal/design/local-reads.md.
 	MaxClockError time.Duration
 	// DrainDelay is how long a stopping node keeps serving after /readyz fails.
-	DrainDelay time.Duration
+	DrainDelay    time.Duration
+	ShardTopology ShardTopology
 	// CacheBytes bounds each node's row tables and block cache. With 0, each node derives it from its memory.
 	CacheBytes int64
 	// FaultFile is the path of the injected link state. Injection is off when it is empty.

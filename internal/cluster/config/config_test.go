@@ -106,6 +106,8 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 		{name, name + "\ntoken_retention = '0s'", "line 3: token_retention: "},
 		{name, name + "\nmax_clock_error = '1s'", "line 3: max_clock_error: "},
 		{name, name + "\nstale_read_limit = '-1s'", "line 3: stale_read_limit: "},
+		{name, name + "\nshard_topology = 'owner'", `line 3: shard_topology: "owner" is not "owners" or "handshake"`},
+		{name, name + "\nshard_topology = 'owners'", `line 3: shard_topology: "owners" has no effect, because no node has a shard_address`},
 		{name, name + "\ncache_bytes = 512", "line 3: cache_bytes: 512 is below"},
 		{"weight = 2", "weight = nan", "line 6: site[0].weight: NaN"},
 		{"weight = 2", "scheme = 'auto'", `line 6: site[0].scheme: unknown key; a cluster setting must come before`},

@@ -17,6 +17,7 @@ type document struct {
 	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
 	MaxClockError        any         `toml:"max_clock_error,omitempty" comment:"Turns on local reads. Every node's wall clock must be within this of the true time."`
 	DrainDelay           any         `toml:"drain_delay" comment:"How long a stopping node keeps serving after /readyz fails, so that a load balancer can notice."`
+	ShardTopology        string      `toml:"shard_topology,omitempty" comment:"With owners, each shard_address is the master of its node's slots, as in Redis Cluster. Default: handshake."`
 	CacheBytes           int64       `toml:"cache_bytes,omitempty" comment:"Memory for each node's cached data, used as data arrives."`
 	FaultFile            string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
 	CertificateDirectory string      `toml:"certificate_directory,omitempty" comment:"Turns on TLS for every address. 'onetrip certificates' writes the files."`
@@ -66,6 +67,7 @@ func (c *Cluster) Encode() ([]byte, error) {
 		TokenRetention: c.TokenRetention.String(),
 		StaleReadLimit: c.StaleReadLimit.String(),
 		DrainDelay:     c.DrainDelay.String(),
+		ShardTopology:  string(c.ShardTopology),
 		CacheBytes:     c.CacheBytes,
 		FaultFile:      c.FaultFile,
 

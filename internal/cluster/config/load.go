@@ -67,7 +67,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		return filepath.Join(directory, path)
 	}
 	cluster := &Cluster{
-		Name: d.Name, Scheme: d.Scheme, CacheBytes: d.CacheBytes, FaultFile: resolvePath(d.FaultFile),
+		Name: d.Name, Scheme: d.Scheme, ShardTopology: ShardTopology(d.ShardTopology), CacheBytes: d.CacheBytes, FaultFile: resolvePath(d.FaultFile),
 		CertificateDirectory: resolvePath(d.CertificateDirectory), CertificateHosts: d.CertificateHosts, IsInsecure: d.IsInsecure,
 	}
 	for _, setting := range []struct {

@@ -70,6 +70,15 @@ func (c *Cluster) validateSettings(errs *errorList) {
 	if c.DrainDelay < 0 || c.DrainDelay > maxDrainDelay {
 		errs.addError("drain_delay", "%s is outside the range 0s to %s", c.DrainDelay, maxDrainDelay)
 	}
+	switch c.ShardTopology {
+	case "", ShardTopologyHandshake:
+	case ShardTopologyOwners:
+		if !slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.ShardAddress != "" }) {
+			errs.addError("shard_topology", "%q has no effect, because no node has a shard_address", c.ShardTopology)
+		}
+	default:
+		errs.addError("shard_topology", "%q is not %q or %q", c.ShardTopology, ShardTopologyOwners, ShardTopologyHandshake)
+	}
 	for index, host := range c.CertificateHosts {
 		if !isValidHost(host) {
 			errs.addError(fmt.Sprintf("certificate_hosts[%d]", index), "%q is not an IP address or a host name", host)

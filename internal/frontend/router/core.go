@@ -19,6 +19,8 @@ const (
 // core is the state machine of a Router. Its driver sets now before each call, and afterwards
 // performs submissions and completions, and flushes if needsFlush is set.
 type core struct {
+	forwarded ForwardCounts
+
 	// Times are relative to startTime.
 	startTime   time.Time
 	now         time.Duration

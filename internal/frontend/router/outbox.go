@@ -37,6 +37,7 @@ func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
 	l.outstanding[r.number] = r
+	c.forwarded.countRequest(l, r)
 	isLastHop := !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
 	correction, _ := l.computeDeadlineCorrection(r) // canUseRoute has checked it.
 	c.appendEntry(l, &entry{

@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -37,17 +38,36 @@ type siteView struct {
 	servingNodes []shard
 	// ownedSlots are those of this node's partitions.
 	ownedSlots slotmap.Table
+	// masterSlots are ownedSlots, and those for which this node is the substitute.
+	masterSlots slotmap.Table
+	// slotLossTime is when a slot last left masterSlots.
+	slotLossTime time.Time
+	// clientAddress is this node's.
+	clientAddress string
 	// hasSeveralNodes also counts the nodes that do not serve.
 	hasSeveralNodes bool
+	// showsOwners is set under config.ShardTopologyOwners.
+	showsOwners bool
 }
 
-// Reconfigure replaces the layout.
-func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.options.Self)) }
+// Reconfigure replaces the layout. Its calls must not overlap.
+func (s *Server) Reconfigure(layout Layout) {
+	view := layout.buildView(s.options.Self)
+	if previous := s.view.Load(); previous != nil {
+		if view.slotLossTime = previous.slotLossTime; !view.masterSlots.Includes(previous.masterSlots) {
+			view.slotLossTime = time.Now()
+		}
+	}
+	s.view.Store(view)
+}
 
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{ownedSlots: ownedSlots[self], hasSeveralNodes: len(l.Placement.GetSiteNodes(site)) > 1}
+	view := &siteView{
+		ownedSlots: ownedSlots[self], masterSlots: ownedSlots[self], showsOwners: l.Cluster.ShardTopology == config.ShardTopologyOwners,
+		clientAddress: l.Cluster.Nodes[self].ClientAddress, hasSeveralNodes: len(l.Placement.GetSiteNodes(site)) > 1,
+	}
 	excluded := l.Unserved
 	isShown := func(id config.NodeID) bool {
 		return len(ownedSlots[id]) > 0 &&
@@ -69,16 +89,28 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 			unassignedSlots = unassignedSlots.Merge(ownedSlots[id])
 		}
 	}
-	if len(view.masters) > 0 {
-		view.masters[0].slotRanges = view.masters[0].slotRanges.Merge(unassignedSlots) // Every node must name the same substitute.
-	}
 	if len(view.servingNodes) == 0 {
 		view.servingNodes = []shard{l.buildShard(self, l.Cluster.Nodes[self].ClientAddress, nil)}
 	}
 	if address := l.Cluster.Nodes[self].ShardAddress; len(view.masters) == 0 && address != "" {
-		view.masters = []shard{l.buildShard(self, address, unassignedSlots)}
+		view.masters = []shard{l.buildShard(self, address, nil)}
+	}
+	if len(view.masters) > 0 {
+		substitute := view.selectSubstitute()
+		if substitute.slotRanges = substitute.slotRanges.Merge(unassignedSlots); substitute.node == self {
+			view.masterSlots = view.masterSlots.Merge(unassignedSlots)
+		}
 	}
 	return view
+}
+
+// selectSubstitute returns the master for the slots of the nodes that are not shown. Every node must select the same.
+// phpredis sends the rest of a MULTI whose master has died to the first master, which must then reply -MOVED.
+func (v *siteView) selectSubstitute() *shard {
+	if v.showsOwners {
+		return &v.masters[len(v.masters)-1]
+	}
+	return &v.masters[0]
 }
 
 // groupSlotsByNode gives the slots of an unknown partition to the node of the first partition.

@@ -76,8 +76,12 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 
 // startShardServer returns both addresses of the second of two nodes.
 func startShardServer(t *testing.T) (plain, sharded *testServer) {
-	plain = startServer(t, newTestOptions())
-	plain.Reconfigure(newShardedLayout(newTestOptions().Cluster))
+	return startShardServerWithOptions(t, newTestOptions())
+}
+
+func startShardServerWithOptions(t *testing.T, options Options) (plain, sharded *testServer) {
+	newShardedLayout(options.Cluster)
+	plain = startServer(t, options)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	go func() { _ = plain.ServeShard(listener) }()

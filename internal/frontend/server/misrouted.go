@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
@@ -60,21 +58,6 @@ func (c *connection) checkRouting(spec *registry.Spec) error {
 var errSeveralSlotsAtShard = errors.New("CROSSSLOT this command or transaction has keys in several slots, and was not run: a client that is shown " +
 	"several masters could reorder it with other commands of those keys; use a client_address, or let the client send HELLO or CLIENT SETINFO LIB-NAME")
 
-// slotSet records whether keys share a slot. The zero value is empty.
-type slotSet struct {
-	slot       uint16
-	isNonEmpty bool
-}
-
-// addKey reports whether key is in the slot of the first key.
-func (s *slotSet) addKey(key []byte) bool {
-	slot := slotmap.GetSlot(key)
-	if !s.isNonEmpty {
-		*s = slotSet{slot, true}
-	}
-	return s.slot == slot
-}
-
 // checkSlots returns an error if the client may have several masters, and the command or its open transaction names several slots.
 // A library routes it by its first key, and so to another node than a pipelined command on one of its other keys.
 func (c *connection) checkSlots(spec *registry.Spec, arguments [][]byte) error {
@@ -85,11 +68,8 @@ func (c *connection) checkSlots(spec *registry.Spec, arguments [][]byte) error {
 	if c.transaction.isOpen && !isImmediateInTransaction(spec) {
 		slots = &c.transaction.slots
 	}
-	keys, _ := command.GetKeys(arguments) // The compilation reports invalid arguments.
-	for _, key := range keys {
-		if !slots.addKey(key) {
-			return errSeveralSlotsAtShard
-		}
+	if _, isOneSlot := slots.addCommand(spec, arguments); !isOneSlot {
+		return errSeveralSlotsAtShard
 	}
 	return nil
 }

@@ -72,6 +72,13 @@ func (p *pipeline) waitUntil(deadline time.Time, isReadyLocked func() bool) bool
 	return !p.isAborted
 }
 
+// hasRequests reports whether a request is unanswered.
+func (p *pipeline) hasRequests() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.head != nil
+}
+
 // resumeReader changes a condition of waitUntil.
 func (p *pipeline) resumeReader(updateLocked func()) {
 	p.mutex.Lock()

@@ -73,10 +73,13 @@ func (c *connection) isShownSlotOwners() bool {
 // restrictsSlotOwners is also true without a membership, since the node may join a cluster of any version.
 func restrictsSlotOwners() bool { return version.GetActive() >= 2 || !version.IsActiveKnown() }
 
-// listMasters returns the topology for this connection. Unless isShownSlotOwners holds, it has one master, with the other
+// listMasters returns the topology for this connection. Unless hasOwnersTopology or isShownSlotOwners holds, it has one master, with the other
 // serving nodes as its replicas. Those are at their shard addresses if that is the only kind which the client is known to reach.
 func (c *connection) listMasters() []shard {
 	view := c.refreshView()
+	if c.hasOwnersTopology() && len(view.masters) > 0 {
+		return view.masters
+	}
 	nodes := view.servingNodes
 	if c.isShard && len(view.masters) > 0 && !c.misroutesCommands() {
 		if nodes = view.masters; c.isShownSlotOwners() {

@@ -51,8 +51,10 @@ type transaction struct {
 	receiverCounts receiverCounts
 	// writeDigest is that of the token, or 0.
 	writeDigest writeDigest
-	// slots is that of checkSlots.
+	// slots has the queued keys, if the client may have several masters.
 	slots slotSet
+	// hasRoutableKey is set if libraries find one of those keys.
+	hasRoutableKey bool
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.

@@ -24,6 +24,7 @@ func (m *manifest) buildConfig(listed *memberList) *config.Cluster {
 		StaleReadLimit: config.DefaultStaleReadLimit,
 		MaxClockError:  m.MaxClockError,
 		DrainDelay:     m.DrainDelay,
+		ShardTopology:  m.ShardTopology,
 		CacheBytes:     m.CacheBytes,
 		FaultFile:      faultFileName,
 	}

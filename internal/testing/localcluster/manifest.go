@@ -63,6 +63,8 @@ type manifest struct {
 	DrainDelay     time.Duration     `json:"drain_delay_ns,omitempty"`
 	CacheBytes     int64             `json:"cache_bytes"`
 	IsSecure       bool              `json:"secure"`
+
+	ShardTopology config.ShardTopology `json:"shard_topology,omitempty"`
 }
 
 // loadManifest returns the manifest in directory, or nil if directory holds no cluster.
@@ -123,6 +125,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
 	m.TokenRetention = cmp.Or(options.TokenRetention, m.TokenRetention)
 	m.MaxClockError = *cmp.Or(options.MaxClockError, &m.MaxClockError)
+	m.ShardTopology = cmp.Or(options.ShardTopology, m.ShardTopology)
 	m.DrainDelay = cmp.Or(options.DrainDelay, m.DrainDelay)
 	if saved == nil {
 		nodesPerSite := cmp.Or(options.NodesPerSite, 1)

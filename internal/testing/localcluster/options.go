@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/topology"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	MaxClockError *time.Duration
 	// DrainDelay is that of config.Cluster.
 	DrainDelay time.Duration
+	// ShardTopology is that of config.Cluster.
+	ShardTopology config.ShardTopology
 	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
 	// IsSecure turns on TLS and the user AdminUserName; see LoadCredentials. The cluster then stays secure.
