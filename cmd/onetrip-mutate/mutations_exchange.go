@@ -14,7 +14,7 @@ var exchangeMutations = []mutation{
 		" || added.getPosition(added.ownIndex) != p.getPosition()", "",
 		transactionSeeds},
 	{"rule X4: a piece publishes its input behind another proposal", "buildBatch",
-		" && p.leadsAllQueues()", " && (p.leadsAllQueues() || p.isPiece)",
+		" && p.schedule.LeadsAllQueues()", " && (p.schedule.LeadsAllQueues() || p.isPiece)",
 		transactionSeeds},
 	{"rule X4: a piece ignores its predecessors", "addTask",
 		"if !r.hasTakenEffect(predecessor) {", "if !r.hasTakenEffect(predecessor) && !p.isPiece {",

@@ -114,7 +114,7 @@ var multiSlotMutations = []mutation{
 		"excessCount < backloggedPieceWindow", "true",
 		"testing/sim.TestBurstOfTransactionsOnOneKeyIsLimitedToItsWindow"},
 	{"several slots: the backlog of a key refuses no piece", "hasKeyBacklog",
-		"queue[0].position.Timestamp < bound.Timestamp", "false",
+		"queue[0].Position.Timestamp < bound.Timestamp", "false",
 		"testing/sim.TestChainOfTransactionsBeyondCapacityIsOnlyRefused"},
 	{"several slots: a part is accepted although a key has a tombstone", "checkReadPart",
 		"bounds.LatestTombstone != 0", "false",

@@ -3,13 +3,13 @@ package main
 // tokenMutations breaks the order of global proposals, the token bound and the token table.
 var tokenMutations = []mutation{
 	{"rule 17: a global proposal overtakes earlier ones", "isEarlyGlobalProposal",
-		"!s.positions.isNextAfterStable(p)", "false",
+		"!r.positions.isNextAfterStable(p)", "false",
 		"consensus/replica.TestRule17GlobalProposalWaitsForEarlierOnes"},
-	{"rule 17: a delayed proposal overtakes a global one", "followsGlobalProposal",
-		"return global != nil &&", "return false &&",
+	{"rule 17: a delayed proposal overtakes a global one", "FollowsGlobalProposal",
+		"return len(queue) > 0 &&", "return false &&",
 		"consensus/replica.TestRule17OnlyDelayedProposalWaitsForGlobalOne"},
-	{"rule 17: early votes exclude a global proposal", "clearByEarlyVotes",
-		"!s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition())", "p.stream.epoch.number == s.positions.frontier.Epoch",
+	{"rule 17: early votes exclude a global proposal", "ClearByEarlyVotes",
+		"!s.frontier.AddGlobalDelay().IsBefore(p.Position)", "p.Position.Epoch == s.frontier.Epoch",
 		"consensus/replica.TestRule17EarlyVotesDoNotExcludeGlobalProposal"},
 	{"token bound: it holds at once", "raiseTokenBound",
 		"SwitchPosition: x.position.AddGlobalDelay()", "SwitchPosition: x.position",

@@ -22,6 +22,9 @@ func SelectSlotKeys(sortedKeys []KeyHash) []KeyHash {
 	return sortedKeys[start:]
 }
 
+// IsSlotWide reports whether sortedKeys has a slot key.
+func IsSlotWide(sortedKeys []KeyHash) bool { return len(SelectSlotKeys(sortedKeys)) > 0 }
+
 // HasCommonKey reports whether one of keys is among sortedKeys.
 func HasCommonKey(keys, sortedKeys []KeyHash) bool {
 	return slices.ContainsFunc(keys, func(key KeyHash) bool {

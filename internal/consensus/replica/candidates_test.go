@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -32,19 +30,4 @@ func TestBackgroundRequestsAreNoTrafficOfTheirSite(t *testing.T) {
 	exchangeMessages(a, b, c)
 	status := a.GetStatus()
 	requireCondition(t, status.Counters.Executions == 4 && status.SiteWrites[0] == 1 && status.ClientConflicts == 0, "only the client's write counts")
-}
-
-func TestCandidatesLeaveInPositionOrder(t *testing.T) {
-	var candidates candidateHeap
-	var expected []order.Timestamp
-	s, random := &stream{epoch: &epoch{number: 1}}, rand.New(rand.NewPCG(1, 1))
-	for _, timestamp := range random.Perm(5000) {
-		candidates.pushCandidate(&proposal{stream: s, timestamp: order.Timestamp(timestamp)})
-		expected = append(expected, order.Timestamp(timestamp))
-		for slices.Sort(expected); len(expected) > 0 && random.IntN(2) == 0; expected = expected[1:] {
-			if actual := candidates.popCandidate().timestamp; actual != expected[0] {
-				t.Fatalf("the first timestamp is %d; expected %d", actual, expected[0])
-			}
-		}
-	}
 }

@@ -64,7 +64,7 @@ func (r *Replica) checkpointStore() bool {
 	shouldFlush := isFlushDue && !r.checkpoints.isFlushingStore && r.positions.durable.IsBefore(r.positions.stable)
 	if shouldFlush || r.checkpoints.isCheckpointDue(r.now.Monotonic, r.cadence.isActive(r.now)) {
 		r.writeCheckpoint()
-		r.scheduler.keys.dropLingeringStates(r.positions.stable, r.now.Monotonic)
+		r.scheduler.DropLingeringStates(r.positions.stable, r.now.Monotonic)
 		r.flush.output.Record = r.epochs.archiveProposals(r.positions.stable, r.flush.output.Record) // The record is encoded later.
 	}
 	if shouldFlush {

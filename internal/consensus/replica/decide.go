@@ -70,13 +70,13 @@ func (r *Replica) isCommitted(p *proposal, accepted knowledge.SiteSet) bool {
 }
 
 func (r *Replica) commitProposal(p *proposal) {
-	p.state = stateCommitted
+	r.markCommitted(p)
 	if p.request != nil {
 		p.request.committedAt = r.now.Monotonic
 	}
-	r.scheduler.offerCandidate(p)
+	r.scheduler.OfferCandidate(p.getItem())
 	if p.request != nil && !p.isPiece && p.countVotes().early != 0 { // Rule X4.
-		r.scheduler.uncleared, p.isUncleared = append(r.scheduler.uncleared, p), true
+		r.scheduler.AwaitEarlyVotes(p.getItem())
 	}
 }
 

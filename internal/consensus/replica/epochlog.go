@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/vurelia/onetrip/internal/consensus/order"
+import (
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/slab"
+)
 
 // epochLog has the epochs from that of the truncation position on, with their proposals and vote logs.
 //
@@ -48,7 +51,7 @@ func (l *epochLog) discardProposals(s *stream, count sequence) {
 
 func (l *epochLog) appendProposal(s *stream, added *proposal, offset LogOffset) {
 	added.stream, added.sequence, added.offset = s, s.getCount()+1, offset
-	s.proposals = appendToQueue(s.proposals, &s.proposalStorage, added)
+	s.proposals = slab.AppendToQueue(s.proposals, &s.proposalStorage, added)
 	l.retainedBytes += added.getSize()
 }
 

@@ -108,7 +108,7 @@ func (r *Replica) queryMissingInputs() {
 		switch {
 		case c.proposal.isSuspended && r.isSuspensionStalled():
 			interval = suspendedQueryInterval
-		case !c.proposal.leadsAllQueues(): // Its partners usually wait too, and queries for a whole queue would slow the exchange of its head.
+		case !c.proposal.schedule.LeadsAllQueues(): // Its partners usually wait too, and queries for a whole queue would slow the exchange of its head.
 			interval = min(3*(c.queriedAt-c.coveredAt), suspendedQueryInterval)
 		}
 		if now-c.queriedAt > interval && queriedCount < maxQueriedPieces {

@@ -31,16 +31,16 @@ func FuzzExchange(f *testing.F) {
 
 func TestSuspendedProposalRetainsFewArrivals(t *testing.T) {
 	a, _, _ := startNodes(t, buildTestPlan(false))
-	suspended, keys := &suspendedProposal{id: proposalID{epoch: 1, sequence: 1}, proposal: proposal{timestamp: 1, keys: []order.KeyHash{1}}}, &a.scheduler.keys
+	suspended := &suspendedProposal{id: proposalID{epoch: 1, sequence: 1}, proposal: proposal{timestamp: 1, keys: []order.KeyHash{1}}}
 	a.addSuspendedProposal(suspended)
 	for index := range 3 * maxResolvedArrivals {
 		p := &proposal{timestamp: order.Timestamp(2 + index), stream: suspended.stream, keys: []order.KeyHash{2}}
-		keys.enqueue(p, 0)
+		a.enqueueProposal(p)
 		a.compactArrivals()
-		keys.dequeue(p, func(*proposal) {})
+		a.scheduler.Dequeue(&p.schedule)
 	}
-	requireCondition(t, len(keys.owners.arrivals) <= maxResolvedArrivals+3, "the resolved arrivals are freed")
-	requireCondition(t, keys.getQueue(1)[0].proposal == &suspended.proposal && len(keys.getQueue(2)) == 0, "only the suspended proposal is queued")
+	requireCondition(t, a.scheduler.CountArrivals() <= maxResolvedArrivals+3, "the resolved arrivals are freed")
+	requireCondition(t, a.scheduler.GetQueue(1)[0] == suspended.getItem() && len(a.scheduler.GetQueue(2)) == 0, "only the suspended proposal is queued")
 }
 
 // rowMachine counts the deletions of exchange rows before its last checkpoint.

@@ -21,14 +21,14 @@ func (r *Replica) advanceFrontier() {
 					break
 				}
 				s.cleared = p.sequence
-				r.scheduler.offerCandidate(p)
+				r.scheduler.OfferCandidate(p.getItem())
 			}
 		}
 		if r.positions.frontier != e.getEnd() {
 			break
 		}
 	}
-	r.counters.EarlyClearances += r.scheduler.clearByEarlyVotes(r.getFrontierLimit())
+	r.counters.EarlyClearances += r.scheduler.ClearByEarlyVotes(r.getFrontierLimit(), (*proposal).isClearedByEarlyVotes)
 }
 
 // executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other,
@@ -42,7 +42,7 @@ func (r *Replica) executeAndAdvance() {
 		}
 		r.executor.runTasks()
 		r.endBatch()
-		if r.finishBatch(); r.executor.isPaused || len(r.scheduler.candidates) == 0 || taskCount == 0 && r.positions.stable == previous {
+		if r.finishBatch(); r.executor.isPaused || !r.scheduler.HasCandidates() || taskCount == 0 && r.positions.stable == previous {
 			return
 		}
 	}
@@ -54,10 +54,10 @@ func (r *Replica) buildBatch() {
 		return
 	}
 	var delayed []*proposal
-	r.scheduler.prefetchCandidates(r.executor.batchLimit)
-	for scope := delayNone; len(r.scheduler.candidates) > 0 && len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {
-		p := r.scheduler.candidates.popCandidate()
-		if isReady := r.scheduler.isExecutable(p) && p.leadsAllQueues(); !isReady {
+	r.scheduler.PrefetchCandidates(r.executor.batchLimit)
+	for scope := delayNone; r.scheduler.HasCandidates() && len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {
+		p := r.scheduler.PopCandidate()
+		if isReady := p != nil && p.schedule.LeadsAllQueues(); !isReady {
 			continue
 		}
 		if scope = r.findDelay(p); scope == delayNone {
@@ -67,13 +67,13 @@ func (r *Replica) buildBatch() {
 		}
 	}
 	for _, p := range delayed {
-		r.scheduler.offerCandidate(p)
+		r.scheduler.OfferCandidate(p.getItem())
 	}
 }
 
 func (r *Replica) countExecution(p *proposal) {
 	var conflictCount uint64
-	if p.hasConflict {
+	if p.schedule.HasConflict() {
 		conflictCount = 1
 	}
 	r.progress.executedTimestamp = max(r.progress.executedTimestamp, p.timestamp)
@@ -88,7 +88,7 @@ func (r *Replica) countExecution(p *proposal) {
 // resolveProposal gives p its final state, and unblocks the proposals and the request that wait for it.
 func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 	p.state = state
-	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+	r.scheduler.Dequeue(&p.schedule)
 	if p.involvesTransaction() {
 		r.recordResolution(p)
 	}

@@ -26,8 +26,8 @@ func TestRule17GlobalProposalWaitsForEarlierOnes(t *testing.T) {
 	a.sendTo(b)
 	b.submitGlobalRequest("g")
 	exchangeWithoutLink(c, a, b)
-	global := b.scheduler.findGlobalProposal()
-	requireCondition(t, global != nil && b.scheduler.isExecutable(global), "the global proposal is committed, below the frontier and pending")
+	global := b.scheduler.FindGlobalProposal()
+	requireCondition(t, global != nil && b.scheduler.IsExecutable(global.getItem()), "the global proposal is committed, below the frontier and pending")
 	exchangeMessages(a, b, c)
 	b.requireValue("xg")
 }
@@ -55,8 +55,10 @@ func TestRule17EarlyVotesDoNotExcludeGlobalProposal(t *testing.T) {
 	a.network.timestamp = a.network.timestamp.Add(order.GlobalDelay)
 	c.submitRequest("y")
 	exchangeMessages(b, c)
-	queue := c.scheduler.keys.getQueue(1)
-	requireCondition(t, len(queue) == 1 && queue[0].state == stateCommitted && queue[0].isClearedByEarlyVotes(), "y is pending, with enough early votes")
+	queue := c.scheduler.GetQueue(1)
+	requireCondition(t, len(queue) == 1, "y is pending")
+	pending := c.scheduler.GetProposal(queue[0].Entry)
+	requireCondition(t, pending.state == stateCommitted && pending.isClearedByEarlyVotes(), "y is committed, with enough early votes")
 	exchangeMessages(a, b, c)
 	c.requireValue("gy")
 }

@@ -120,8 +120,8 @@ func (r *Replica) applyAnswer(received *answer) {
 func (r *Replica) resumePiece(c *piece) {
 	switch p := c.proposal; {
 	case p.state != stateCommitted || p.isInBatch:
-	case p.leadsAllQueues() && (c.isVoid || c.isRunnable()):
-		r.scheduler.offerCandidate(p)
+	case p.schedule.LeadsAllQueues() && (c.isVoid || c.isRunnable()):
+		r.scheduler.OfferCandidate(p.getItem())
 	case c.isVoid && p.request != nil:
 		r.resolveAttempt(p.request, stateNoEffect)
 	}
@@ -156,7 +156,7 @@ func (r *Replica) finishTransactionTask(t *task) bool {
 		return false
 	case len(t.undeclared) > 0:
 		p.state = stateNoEffect
-		r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+		r.scheduler.Dequeue(&p.schedule)
 	}
 	r.recordResolution(p)
 	return true

@@ -36,8 +36,8 @@ func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
 		if excessCount < backloggedPieceWindow {
 			return false
 		}
-		queue := r.scheduler.keys.getQueue(key)
-		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].position.IsBefore(backlogBound)
+		queue := r.scheduler.GetQueue(key)
+		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].Position.IsBefore(backlogBound)
 	})
 }
 
@@ -63,8 +63,8 @@ func (r *Replica) hasKeyBacklog(keys []order.KeyHash, limit time.Duration) bool 
 	bound := r.transactions.decided
 	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit)
 	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		queue := r.scheduler.keys.getQueue(key)
-		return len(queue) > 0 && queue[0].position.Epoch <= bound.Epoch && queue[0].position.Timestamp < bound.Timestamp
+		queue := r.scheduler.GetQueue(key)
+		return len(queue) > 0 && queue[0].Position.Epoch <= bound.Epoch && queue[0].Position.Timestamp < bound.Timestamp
 	})
 }
 

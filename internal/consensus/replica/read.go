@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/scheduler"
 )
 
 // barrierNumber counts the barriers of one boot. A reply to one also answers all before it.
@@ -321,9 +322,9 @@ func (r *Replica) findReadLimit(b *barrier, readUpperBound order.Position, keys 
 		return isNamed
 	}
 	for _, key := range keys {
-		queue := r.scheduler.keys.getQueue(key)
-		for _, p := range slices.Backward(queue[:countThrough(queue, readUpperBound)]) {
-			if p.isPending() && raiseLimit(p.proposal) {
+		queue := r.scheduler.GetQueue(key)
+		for _, p := range slices.Backward(queue[:scheduler.CountThrough(queue, readUpperBound)]) {
+			if p.IsEnqueued() && raiseLimit(r.scheduler.GetProposal(p.Entry)) {
 				break
 			}
 		}
@@ -460,7 +461,7 @@ func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
 		return true
 	}
 	return len(w.request.Keys) > 0 && !slices.ContainsFunc(r.listAwaitedKeys(w.request), func(key order.KeyHash) bool {
-		queue := r.scheduler.keys.getQueue(key)
-		return len(queue) > 0 && !w.limit.IsBefore(queue[0].position)
+		queue := r.scheduler.GetQueue(key)
+		return len(queue) > 0 && !w.limit.IsBefore(queue[0].Position)
 	})
 }

@@ -53,7 +53,7 @@ func TestReadIgnoresWriteAboveReadUpperBound(t *testing.T) {
 	read := a.submitRequest("")
 	a.sendTo(b)
 	b.sendTo(a)
-	requireCondition(t, len(a.scheduler.keys.getQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
+	requireCondition(t, len(a.scheduler.GetQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
 }
 
 // A replier that has finished the epoch, or has restarted since, does not report all of its closes.

@@ -80,7 +80,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	if now.Timestamp != 0 && q.Deadline != 0 {
 		q.deadlineTimestamp = now.Timestamp.Add(q.Deadline - now.Monotonic)
 	}
-	if q.Transaction != nil || !q.IsRead || isSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
+	if q.Transaction != nil || !q.IsRead || order.IsSlotWide(q.Keys) || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
 	}
@@ -238,7 +238,7 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 	if !ok {
 		return false
 	}
-	r.scheduler.keys.prefetchSlots(q.Keys)
+	r.scheduler.PrefetchOwners(q.Keys)
 	s.assigned++
 	q.attempt = r.epochs.freeProposals.allocateProposal(s.id)
 	*q.attempt = proposal{

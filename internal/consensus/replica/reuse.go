@@ -7,8 +7,6 @@ import "github.com/vurelia/onetrip/internal/platform/cacheline"
 const (
 	// proposalsPerBlock makes a proposalBlock take 8 KiB. A proposalPool keeps up to maxFreeBlocks.
 	proposalsPerBlock, maxFreeBlocks = 31, 256
-	// The storage of a queue holds from 2 to maxQueueSpareFactor times the sum of its length and minQueueSpare.
-	minQueueSpare, maxQueueSpareFactor = 32, 8
 )
 
 // proposalBlock has consecutive proposals of one stream, so that a pass over them reads ascending addresses.
@@ -45,7 +43,7 @@ func (pool *proposalPool) allocateProposal(id streamID) *proposal {
 // No key queue does, since each starts with a pending proposal, which is above the stable position.
 func (pool *proposalPool) releaseProposal(p *proposal) {
 	block := p.block
-	if block == nil || pool.isReleaseDisabled || p.isCandidate || p.isUncleared || p.isInBatch || p.prefetchTicket == deferredTicket || p.request != nil {
+	if block == nil || pool.isReleaseDisabled || p.schedule.IsListed() || p.isInBatch || p.prefetchTicket == deferredTicket || p.request != nil {
 		return
 	}
 	*p = proposal{}
@@ -63,18 +61,4 @@ func takeFreeObject[T any](free *[]*T) (object *T) {
 	cacheline.Prefetch(objects[max(last-2, 0)])
 	object, objects[last], *free = objects[last], nil, objects[:last]
 	return object
-}
-
-// appendToQueue appends to a queue whose owner removes, and zeroes, its first elements. storage is the whole array of
-// queue. Where append would allocate, this moves the elements to its start, and so invalidates other slices of queue.
-func appendToQueue[T any](queue []T, storage *[]T, element T) []T {
-	if len(queue) == cap(queue) {
-		if length := len(queue) + minQueueSpare; len(*storage) < 2*length || len(*storage) > maxQueueSpareFactor*length {
-			*storage = make([]T, 3*length)
-		}
-		moved := (*storage)[:copy(*storage, queue)]
-		clear(queue)
-		queue = moved
-	}
-	return append(queue, element)
 }

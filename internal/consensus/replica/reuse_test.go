@@ -1,37 +1,24 @@
 package replica
 
 import (
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-func TestAppendToQueueKeepsTheOrderAndNoRemovedElement(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var queue, storage, expected []int
-		for step, addedCount := range rapid.SliceOf(rapid.IntRange(0, 500)).Draw(t, "addedCounts") {
-			for index := range addedCount {
-				element := 1 + 1000*step + index
-				queue, expected = appendToQueue(queue, &storage, element), append(expected, element)
-			}
-			removedCount := rapid.IntRange(0, len(queue)).Draw(t, "removedCount")
-			clear(queue[:removedCount])
-			queue, expected = queue[removedCount:], expected[removedCount:]
-			stored := slices.DeleteFunc(slices.Clone(storage), func(element int) bool { return element == 0 })
-			if !slices.Equal(queue, expected) || !slices.Equal(stored, expected) {
-				t.Fatalf("the queue has %v and its storage %v; expected %v", queue, stored, expected)
-			}
-		}
-	})
-}
-
 func TestBlockIsReusedUnlessOneOfItsProposalsIsListed(t *testing.T) {
-	for index, first := range []proposal{{}, {isCandidate: true}, {isUncleared: true}, {isInBatch: true}, {prefetchTicket: deferredTicket}, {request: &request{}}} {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	s := a.epochs.getLatest().getStream(0, mainLane)
+	candidate, uncleared := &proposal{stream: s}, &proposal{stream: s}
+	a.markCommitted(candidate)
+	a.scheduler.OfferCandidate(candidate.getItem())
+	a.markCommitted(uncleared)
+	a.scheduler.AwaitEarlyVotes(uncleared.getItem())
+	for index, first := range []proposal{{}, {schedule: candidate.schedule}, {schedule: uncleared.schedule}, {isInBatch: true}, {prefetchTicket: deferredTicket}, {request: &request{}}} {
 		var pool proposalPool
 		p := pool.allocateProposal(0)
 		first.block = p.block
@@ -106,4 +93,10 @@ func TestWriteIsNotReusedWhileASuccessorNamesIt(t *testing.T) {
 	exchangeMessages(a, b, c)
 	a.requireValue("xxx")
 	requireCondition(t, slices.Equal(a.requests.free, []*request{successor}), "only the write with two predecessors is reused")
+}
+
+func TestProposalFillsFourCacheLines(t *testing.T) {
+	if size := reflect.TypeFor[proposal]().Size(); size != 4*64 {
+		t.Errorf("a proposal takes %d bytes; expected 256, for which proposalsPerBlock and inlineKeyCount are chosen", size)
+	}
 }

@@ -7,7 +7,7 @@ type ReadWatch struct{ request request }
 func (r *Replica) StartReadWatch(read Request) *ReadWatch {
 	w := &ReadWatch{request{Request: read}}
 	for _, key := range r.listAwaitedKeys(&w.request) {
-		if r.scheduler.keys.countPendingWrites(key) > 0 && !r.leases.isHeld {
+		if r.scheduler.CountPendingWrites(key) > 0 && !r.leases.isHeld {
 			return nil
 		}
 	}

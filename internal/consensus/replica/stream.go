@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/execution/scheduler"
 )
 
 // sequence numbers the proposals of a stream, from 1.
@@ -68,36 +69,29 @@ type voteExceptions struct {
 	exceptional, rejected knowledge.SiteSet
 }
 
-// proposal is one attempt to order a request. Several passes read only the fields through request, which share a cache line.
+// proposal is one attempt to order a request. Several passes read only the fields through the flags of schedule, which share a cache line.
 type proposal struct {
 	// Until the origin issues the proposal, timestamp holds its retry lead.
 	timestamp order.Timestamp
 	stream    *stream
 	sequence  sequence
+	request   *request // set at the client's site while this is the request's attempt
 	voteExceptions
 	state                    proposalState
 	isRead                   bool
 	isPiece                  bool // its payload starts with an envelope
 	isCollection             bool // its payload is a collection
 	isSuspended              bool // it is a suspendedProposal
-	isCleared                bool // early votes exclude every unknown conflicting proposal before it
-	isUncleared              bool // it is in scheduler.uncleared
-	isCandidate              bool // it is in scheduler.candidates
 	isInBatch                bool // it is stateExecuted, but its batch has not ended
-	hasConflict              bool
 	needsTimeBoundsWitnesses bool // see TimeBoundsWriter
 	hasTimelyTimeBounds      bool // this replica's clock had not passed its time bounds when it arrived (rule T9)
-	isEnqueued               bool // it is in scheduler.keys, with arrivalNumber
 	isObserved               bool // see observePendingWrites
-	arrivalNumber            arrivalNumber
-	blockedCount             int32    // of its queues that it does not lead
-	request                  *request // set at the client's site while this is the request's attempt
+	schedule                 scheduler.Entry
 
 	predecessors   []proposalID
 	keys           []order.KeyHash
 	payload        []byte
-	keyStates      []*keyState // of the keys that it does not own, while it is pending
-	offset         LogOffset   // no later than the record that stores the proposal
+	offset         LogOffset // no later than the record that stores the proposal
 	prefetchTicket PrefetchTicket
 
 	// frame is nil unless the archive will keep the received message or the result of encodeFrame, which has the body at bodyStart.

@@ -18,7 +18,7 @@ const (
 	suspensionDelay = order.GlobalDelay - 5*transactionTickInterval
 	// maxSuspendedBytes bounds the suspended proposals. A further one holds the stable position.
 	maxSuspendedBytes = 128 << 20
-	// maxResolvedArrivals bounds the elements of ownerTable.arrivals that a suspended proposal retains.
+	// maxResolvedArrivals bounds the arrivals of the scheduler that a suspended proposal retains.
 	maxResolvedArrivals = 1 << 17
 )
 
@@ -47,7 +47,7 @@ type suspensionTable struct {
 	lastAddedAt time.Duration
 	// epochs stand in for those of the log, which may be discarded.
 	epochs map[order.Epoch]*epoch
-	// compactedCount is the length of ownerTable.arrivals after its last compaction.
+	// compactedCount is the number of the scheduler's arrivals after their last compaction.
 	compactedCount int
 	// A checkpoint before resolvedAt can lack the results of resolved proposals, from firstResolved on.
 	firstResolved, resolvedAt order.Position
@@ -139,13 +139,13 @@ func (r *Replica) conflictsWithSuspended(keys []order.KeyHash, payload []byte) b
 
 // MayProposeGlobal reports whether a global proposal could pass the pieces that may yet be suspended (rule X15). No batch may be running.
 func (r *Replica) MayProposeGlobal() bool {
-	return !r.transactions.isUsed || len(r.transactions.suspension.queue) == 0 && r.scheduler.findGlobalProposal() == nil &&
+	return !r.transactions.isUsed || len(r.transactions.suspension.queue) == 0 && r.scheduler.FindGlobalProposal() == nil &&
 		!r.positions.stable.IsBefore(r.executor.machine.GetGlobalSwitchPosition())
 }
 
 // findSuspensionDelay keeps a global proposal from replacing the state that a suspended one reads (rule X15).
 func (r *Replica) findSuspensionDelay(p *proposal) delayScope {
-	if p != r.scheduler.findGlobalProposal() {
+	if p != r.scheduler.FindGlobalProposal() {
 		return delayNone
 	}
 	if r.executor.isBatchRunning {
@@ -161,8 +161,8 @@ func (r *Replica) findSuspensionDelay(p *proposal) delayScope {
 func (r *Replica) suspendBlockedProposals() {
 	for len(r.transactions.pieces.pending) > 0 && r.transactions.suspension.byteCount < maxSuspendedBytes && r.positions.canExecute() {
 		p := r.findFirstUnstable()
-		if p == nil || p.state != stateCommitted || r.positions.frontier.IsBefore(p.getPosition()) || p.isInBatch || p == r.scheduler.findGlobalProposal() ||
-			p.leadsAllQueues() && !r.hasAwaitedInput(p, suspensionDelay) {
+		if p == nil || p.state != stateCommitted || r.positions.frontier.IsBefore(p.getPosition()) || p.isInBatch || p == r.scheduler.FindGlobalProposal() ||
+			p.schedule.LeadsAllQueues() && !r.hasAwaitedInput(p, suspensionDelay) {
 			return
 		}
 		r.suspendProposal(p)
@@ -214,7 +214,7 @@ func (r *Replica) suspendProposal(p *proposal) {
 	}
 	p.moveRequestTo(&copied.proposal)
 	p.state, p.request = stateExecuted, nil
-	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+	r.scheduler.Dequeue(&p.schedule)
 	r.addSuspendedProposal(copied)
 	r.transactions.rows.putRow(p.getPosition(), BuildSuspendedRowKey(p.getPosition()), appendEncoded(nil, copied, r.format.serializeSuspendedProposal))
 	r.counters.Suspensions++
@@ -222,7 +222,7 @@ func (r *Replica) suspendProposal(p *proposal) {
 
 func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 	t := &r.transactions.suspension
-	p.stream, p.sequence, p.state, p.isSuspended = t.getStream(p.id), p.id.sequence, stateCommitted, true
+	p.stream, p.sequence, p.isSuspended = t.getStream(p.id), p.id.sequence, true
 	for _, slot := range r.executor.machine.ListSlots(p.getCommand()) {
 		p.slotKeys = append(p.slotKeys, order.GetSlotKey(slot))
 	}
@@ -238,8 +238,8 @@ func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 	t.lastAddedAt = r.now.Monotonic
 	t.addCounts(p, 1)
 	r.epochs.freeProposals.isReleaseDisabled = true
-	r.scheduler.keys.enqueue(&p.proposal, r.now.Monotonic)
-	r.scheduler.offerCandidate(&p.proposal)
+	r.markCommitted(&p.proposal)
+	r.scheduler.OfferCandidate(p.getItem())
 }
 
 func (t *suspensionTable) getStream(id proposalID) *stream {
@@ -322,13 +322,11 @@ func (r *Replica) restoreSuspendedProposals() error {
 	return nil
 }
 
-// compactArrivals frees the elements of ownerTable.arrivals that follow a suspended proposal.
+// compactArrivals frees the arrivals of the scheduler that follow a suspended proposal.
 func (r *Replica) compactArrivals() {
-	t, keys := &r.transactions.suspension, &r.scheduler.keys
-	if len(t.queue) > 0 && len(keys.owners.arrivals) > t.compactedCount+maxResolvedArrivals {
-		keys.owners.arrivals = slices.DeleteFunc(keys.owners.arrivals, func(p queuedProposal) bool { return p.proposal == nil })
-		keys.rebuildOwners(len(keys.owners.buckets))
-		t.compactedCount = len(keys.owners.arrivals)
+	if t := &r.transactions.suspension; len(t.queue) > 0 && r.scheduler.CountArrivals() > t.compactedCount+maxResolvedArrivals {
+		r.scheduler.CompactArrivals()
+		t.compactedCount = r.scheduler.CountArrivals()
 	}
 }
 

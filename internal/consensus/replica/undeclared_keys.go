@@ -41,12 +41,14 @@ func (r *Replica) observePendingWrites(requests []*request) {
 		}
 	}
 	for _, key := range normalizeKeys(keys) {
-		state := r.scheduler.keys.states.Find(uint64(key), nil)
-		if state == nil {
+		if !r.scheduler.HasKeyState(key) {
 			continue
 		}
-		for _, p := range state.queue {
-			if p.isEnqueued && !p.isRead && !p.isObserved {
+		for _, item := range r.scheduler.GetQueue(key) {
+			if !item.IsEnqueued() || item.IsRead() {
+				continue
+			}
+			if p := r.scheduler.GetProposal(item.Entry); !p.isObserved {
 				p.isObserved = true
 				r.observeConcurrent(p.getCommand())
 			}

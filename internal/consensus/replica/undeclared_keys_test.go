@@ -15,7 +15,7 @@ type refundingMachine struct{ StateMachine }
 func (m refundingMachine) Read([]byte) ([]byte, bool) { return nil, false }
 
 func (m refundingMachine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) ([]byte, []order.KeyHash) {
-	if counter := order.HashKey(payload); !slices.Contains(keys, counter) && !isSlotWide(keys) {
+	if counter := order.HashKey(payload); !slices.Contains(keys, counter) && !order.IsSlotWide(keys) {
 		return nil, []order.KeyHash{counter}
 	}
 	return m.StateMachine.Execute(position, keys, payload, needsReply)

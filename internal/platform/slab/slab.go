@@ -1,4 +1,4 @@
-// Package slab divides one allocation among many short slices of similar lifetime.
+// Package slab divides one allocation among many short slices of similar lifetime, and reuses the array of a queue.
 package slab
 
 // Allocator holds the unused part of its current slab. It never reuses memory: the garbage collector

@@ -1,4 +1,4 @@
-package replica
+package scheduler
 
 import (
 	"encoding/binary"
@@ -9,19 +9,18 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// slotTable is a keyTable whose payloads list their slots.
+// slotTable is a Scheduler whose payloads list their slots.
 type slotTable struct {
-	keyTable
-	stream      stream
+	Scheduler[proposal]
 	decodeCount int
 }
 
 func newSlotTable() *slotTable {
-	table := &slotTable{keyTable: newKeyTable(1), stream: stream{epoch: &epoch{number: 1, configuration: &Configuration{}}}}
-	table.slots.listSlots = func(payload []byte) []uint16 {
+	table := &slotTable{}
+	table.Scheduler = New(1, &endOfEpoch, func(p *proposal) []uint16 {
 		table.decodeCount++
-		return decodeSlots(payload)
-	}
+		return decodeSlots(p.payload)
+	})
 	return table
 }
 
@@ -34,13 +33,13 @@ func decodeSlots(payload []byte) (slots []uint16) {
 
 // addProposal enqueues a proposal on a key of its own. slots must be distinct and ascending.
 func (s *slotTable) addProposal(timestamp int, isSlotWide bool, slots ...uint16) *proposal {
-	p := &proposal{timestamp: order.Timestamp(timestamp), stream: &s.stream, keys: []order.KeyHash{order.KeyHash(timestamp)}}
+	p := &proposal{timestamp: order.Timestamp(timestamp), keys: []order.KeyHash{order.KeyHash(timestamp)}}
 	for _, slot := range slots {
 		if p.payload = binary.BigEndian.AppendUint16(p.payload, slot); isSlotWide {
 			p.keys = append(p.keys, order.GetSlotKey(slot))
 		}
 	}
-	s.enqueue(p, 0)
+	enqueueProposal(&s.Scheduler, p, false)
 	return p
 }
 
@@ -51,7 +50,7 @@ func TestBacklogOfScriptsDecodesEachPayloadAtMostThreeTimes(t *testing.T) {
 		timestamp := 3 * int(slot)
 		table.addProposal(timestamp+1, false, slot, slot+1)
 		table.addProposal(timestamp+2, true, slot)
-		requireCondition(t, table.addProposal(timestamp+3, false).leadsAllQueues(), "a proposal without slots waits for no script")
+		requireCondition(t, table.addProposal(timestamp+3, false).LeadsAllQueues(), "a proposal without slots waits for no script")
 	}
 	// Each doubling of the buckets repeats the earlier ones.
 	if table.decodeCount > 3*3*slotCount {
@@ -63,7 +62,7 @@ func TestProposalWaitsForEachEarlierConflictInItsSlots(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(1, 2)), newSlotTable()
 	var pending []*proposal
 	conflicts := func(a, b *proposal) bool {
-		return (isSlotWide(a.keys) || isSlotWide(b.keys)) &&
+		return (order.IsSlotWide(a.keys) || order.IsSlotWide(b.keys)) &&
 			slices.ContainsFunc(decodeSlots(a.payload), func(slot uint16) bool { return slices.Contains(decodeSlots(b.payload), slot) })
 	}
 	const stepCount = 5 * minPrunedCount
@@ -77,16 +76,27 @@ func TestProposalWaitsForEachEarlierConflictInItsSlots(t *testing.T) {
 		}
 		for len(pending) > 4+step%30 {
 			index := random.IntN(len(pending))
-			table.dequeue(pending[index], func(*proposal) {})
+			table.Dequeue(&pending[index].Entry)
 			pending = slices.Delete(pending, index, index+1)
 		}
 		for _, p := range pending {
-			if p.leadsAllQueues() && slices.ContainsFunc(pending, func(earlier *proposal) bool { return earlier.timestamp < p.timestamp && conflicts(earlier, p) }) {
+			if p.LeadsAllQueues() && slices.ContainsFunc(pending, func(earlier *proposal) bool { return earlier.timestamp < p.timestamp && conflicts(earlier, p) }) {
 				t.Fatalf("step %d: the proposal at %d may overtake an earlier one", step, p.timestamp)
 			}
 		}
 		first := slices.MinFunc(pending, func(a, b *proposal) int { return int(a.timestamp - b.timestamp) })
-		requireCondition(t, first.leadsAllQueues(), "the first proposal may execute")
+		requireCondition(t, first.LeadsAllQueues(), "the first proposal may execute")
 	}
 	requireCondition(t, table.slots.unjoinedCount < 2*minPrunedCount, "resolved proposals leave the index")
+}
+
+// A snapshot adds the copy of a suspended proposal before it resolves the original, which has the same position.
+func TestCopyOfAPendingProposalJoinsItsSlotQueueOnce(t *testing.T) {
+	table := newSlotTable()
+	table.addProposal(2, true, 0)
+	original, copied := table.addProposal(1, false, 0), table.addProposal(1, false, 0)
+	table.rebuildOwners(len(table.owners.buckets))
+	table.addProposal(3, false, 0)
+	table.Dequeue(&original.Entry)
+	requireCondition(t, copied.LeadsAllQueues(), "the copy waits for no proposal")
 }
