@@ -2,7 +2,7 @@
 # Replaces the fixtures of the coming release by what this source tree writes. Run it in the repository's root.
 # Raise the numbers after a release, since its fixtures must not change. See docs/testing.md#formats.
 set -eu
-release=5 payload_version=9 log_record_version=6
+release=6 payload_version=10 log_record_version=6
 
 # write_fixture PACKAGE TEST FLAG FILE
 write_fixture() {

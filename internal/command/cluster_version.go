@@ -14,7 +14,7 @@ func (x *executor) GetClusterVersion() formats.Cluster {
 	if x.isReading {
 		return version.GetActive()
 	}
-	return formats.Payload.FindClusterVersion(x.version)
+	return x.rules.clusterVersion
 }
 
 // lookupCommand is Lookup for a command that another one calls.

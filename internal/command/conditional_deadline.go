@@ -13,7 +13,7 @@ func (x *executor) applyConditionalDeadline(i *registry.Instruction, e *entry) (
 	stored := rowformat.Record{Deadline: e.Deadline, Provisional: e.Provisional}
 	requested := rowformat.Record{Deadline: i.GetDeadline(x.now.latest, x.now.unixOffset), Provisional: getProvisional(i, x.now)}
 	switch {
-	case !x.refusesUncertainWrites():
+	case !x.rules.refusesUncertainWrites:
 		return x.combineDeadlines(i, e, stored, requested)
 	case requested.IsCertainlyAfter(&stored, true):
 		isApplied = i.HasOption(registry.OptionIfLater)

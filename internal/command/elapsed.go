@@ -59,7 +59,7 @@ func (g provisionalGroup) appendElapsedSettlement(operations []Operation, rows R
 // evaluateSettlement reports whether the program may run, and replies if not. A settlement by elapsed duration must drop
 // no refund: the sweep's rows may be of any age, so a counter can have ended since, and before that duration (rule T6).
 func (x *executor) evaluateSettlement() bool {
-	if !x.hasClockChecks || len(x.program.instructions) == 0 {
+	if !x.rules.hasClockChecks || len(x.program.instructions) == 0 {
 		return true
 	}
 	if first := &x.program.instructions[0]; first.Opcode != registry.OpcodeSettle || !first.HasOption(registry.OptionIfEarlier) {

@@ -45,7 +45,7 @@ func TestOutdatedSettlementDropsNoRefund(t *testing.T) {
 }
 
 func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
-	for _, version := range []byte{5, 6} {
+	for _, version := range []byte{3} {
 		database, settlement := collectOutdatedSettlement(t, "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold")
 		payload, _ := command.AddTimeBounds(database.getInterval(), settlement.Payload)
 		payload[0] = version << 4

@@ -59,7 +59,7 @@ func (e *entry) ApplyExpiry(i *registry.Instruction) bool {
 	deadline, hasDeadline := i.GetDeadline(x.now.latest, x.now.unixOffset), e.Deadline != 0
 	if expiresBy(i, x.now) {
 		deadline = i.GetDeadline(x.now.earliest, x.now.unixOffset)
-	} else if e.HasValue && hasDeadline && i.HasOption(registry.OptionIfLater|registry.OptionIfEarlier) && !x.usesLegacyRules {
+	} else if e.HasValue && hasDeadline && i.HasOption(registry.OptionIfLater|registry.OptionIfEarlier) && !x.rules.isLegacy {
 		return x.applyConditionalDeadline(i, e)
 	}
 	isRefused := !e.HasValue ||
@@ -72,7 +72,7 @@ func (e *entry) ApplyExpiry(i *registry.Instruction) bool {
 		otherDeadline, other = e.Deadline, e.Provisional
 		e.ApplyDeadlineOptions(i)
 	}
-	if i.HasOption(registry.OptionIfLater) && x.usesLegacyRules {
+	if i.HasOption(registry.OptionIfLater) && x.rules.isLegacy {
 		e.extendProvisional(otherDeadline, other)
 	}
 	return !isRefused

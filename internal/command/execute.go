@@ -28,12 +28,8 @@ type executor struct {
 	decoded     program
 	reply       registry.Reply
 
-	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
-	usesLegacyRules bool
-	// hasClockChecks is set by Execute for a payload whose version has evaluateSettlement and isBoundAhead.
-	hasClockChecks bool
-	// version is that of the payload's time bounds. Execute sets it if there are any.
-	version uint8
+	// rules are those of the payload that is being executed.
+	rules payloadRules
 	// scriptTime is zero until advanceScriptTime has run, last for the script scriptTimeCaller.
 	scriptTime       int64
 	scriptTimeCaller *registry.Instruction
@@ -102,10 +98,10 @@ func (x *executor) returnToPool() {
 	x.entries.nextKeyIndex = 0
 	x.reply = registry.Reply{Buffer: x.reply.Buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
-	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
+	x.rules, x.isReading, x.hasSeenExpired, x.digits = payloadRules{}, false, false, x.digits[:0]
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
-	x.version, x.nonceCount, x.scriptTime = 0, 0, 0
+	x.nonceCount, x.scriptTime = 0, 0
 	x.lateKeys, x.piece, x.events = nil, nil, eventRecorder{}
 	executorPool.Put(x)
 }
@@ -132,11 +128,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	x.events.startRecording(state)
 	accesses := newAccessLog(state, payload)
 	x.attachAccessLog(accesses)
-	x.usesLegacyRules, x.reply.IsDiscarding = !hasCurrentRules(payload), !needsReply
-	x.hasClockChecks = hasClockChecks(payload)
-	if x.program.isTimeBounded {
-		x.version = payload[0] >> 4
-	}
+	x.rules, x.reply.IsDiscarding = *getPayloadRules(payload), !needsReply
 	switch {
 	case x.program.step != nil:
 		x.executeSlotMigrationStep(x.program.step)
@@ -328,7 +320,7 @@ func (x *executor) runInstructions() bool {
 		err = errEmptyCount
 	case x.reply.IsOversized():
 		err = errReplySize
-	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.Buffer) > maxRecordedReplyBytes:
+	case x.program.tokenKey != nil && !x.rules.isLegacy && len(x.reply.Buffer) > maxRecordedReplyBytes:
 		err = errReplySize
 	case hasCheck && failedIndex >= 0:
 		cause := bytes.TrimSuffix(x.reply.FirstError[1:], []byte(registry.LineEnd))

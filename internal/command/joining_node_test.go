@@ -16,13 +16,12 @@ func TestNodeWithoutMembershipGivesNoFinalErrorForACommandOfVersion2(t *testing.
 	deletion := commandtest.SplitArguments("DEL" + repeatFormat(" {a}%d", command.MaxWriteKeys))
 	for clusterVersion, expectedPrefix := range map[formats.Cluster]string{0: "NOQUORUM", 1: "ERR", 2: "<nil>"} {
 		testutil.SetClusterVersion(t, clusterVersion)
-		_, memoryErr := command.Compile(commandtest.SplitArguments("MEMORY USAGE a"), command.Options{})
 		transaction := command.NewTransaction(command.Options{})
 		for _, arguments := range [][][]byte{deletion, commandtest.SplitArguments("DEL {a}last")} {
 			testutil.RequireNoError(t, transaction.AddCommand(command.Lookup(arguments[0]), arguments))
 		}
 		_, transactionErr := transaction.Compile(nil)
-		for _, err := range []error{memoryErr, transactionErr} {
+		for _, err := range []error{transactionErr} {
 			if !strings.HasPrefix(fmt.Sprint(err), expectedPrefix) {
 				t.Errorf("cluster version %d gives %v, expected %s", clusterVersion, err, expectedPrefix)
 			}

@@ -94,7 +94,7 @@ func (x *executor) exceedsRewriteLimit() bool {
 			}
 		}
 	}
-	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes && x.bindsRefunds(); index++ {
+	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes && x.rules.bindsRefunds; index++ {
 		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.Opcode == registry.OpcodeOnExpire {
 			if counter := x.loadCounter(i.Words[1], 0); len(x.entries.list) > entryCount {
 				byteCount += counter.GetLength()

@@ -60,7 +60,7 @@ type piece struct {
 
 func decodePiece(payload []byte) (decoded piece, isPiece bool) {
 	decoder := codec.NewDecoder(payload)
-	if hasTimeBounds(payload) {
+	if getPayloadRules(payload).hasTimeBounds {
 		serializeTimeBounds(decoder, new(interval))
 		decoded.encodedTimeBounds = payload[:decoder.GetOffset()]
 	}

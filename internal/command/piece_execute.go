@@ -19,7 +19,7 @@ var errPieceAsProposal = errors.New("the payload is a piece of a transaction, wh
 // It changes state only if it finishes. Until then, the rows of the declared keys must not change between calls.
 func ExecutePiece(state State, position order.Position, declared []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) (order.PieceResult, error) {
 	decoded, isPiece := decodePiece(payload)
-	if !isPiece || !hasClusterVersion(payload) || int(decoded.index) >= len(inputs) {
+	if !isPiece || getPayloadRules(payload).clusterVersion == 0 || int(decoded.index) >= len(inputs) {
 		return order.PieceResult{}, fmt.Errorf("the payload is not a piece with time bounds and an index below %d", len(inputs))
 	}
 	rounds, err := decodeInputs(inputs)
@@ -133,7 +133,7 @@ func (r *pieceRun) acquireExecutor() (*executor, error) {
 	if err != nil {
 		return x, err
 	}
-	x.piece, x.position, x.declared, x.version, x.hasClockChecks = s, r.position, x.program.hashClientKeys(), r.version, true
+	x.piece, x.position, x.declared, x.rules = s, r.position, x.program.hashClientKeys(), rulesByVersion[r.version]
 	x.now, x.program.isTimeBounded = r.timeBounds, true
 	return x, nil
 }

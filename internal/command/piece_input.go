@@ -89,7 +89,7 @@ func decodeInputs(inputs [][]byte) ([][]inputRound, error) {
 			var round inputRound
 			decoder := codec.NewDecoder(rest)
 			serializeInputRound(decoder, &round)
-			if len(rounds[index]) == 0 && !hasClusterVersion(round.encodedTimeBounds) {
+			if len(rounds[index]) == 0 && getPayloadRules(round.encodedTimeBounds).clusterVersion == 0 {
 				decoder.Fail("the first round has no time bounds of a known version")
 			}
 			codec.RawBytes(decoder, &rest, len(decoder.GetBytes()))

@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
@@ -26,7 +25,7 @@ func (r *pieceRun) selectTimeBounds(encodedTimeBounds ...[]byte) {
 		}
 		r.version = max(r.version, encoded[0]>>4)
 	}
-	if formats.Payload.FindClusterVersion(r.version) >= 2 {
+	if rulesByVersion[r.version].clusterVersion >= 2 {
 		r.timeBounds.coverIntervals(intervals)
 	}
 }

@@ -176,7 +176,7 @@ func (p *program) decodePayload(payload []byte) error { return p.decodeParts(pay
 // decodeParts is like decodePayload. Unless needsInstructions, it may decode only what names keys and tokens.
 func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	decoder := codec.NewDecoder(payload)
-	if p.isTimeBounded = hasTimeBounds(payload); p.isTimeBounded {
+	if p.isTimeBounded = getPayloadRules(payload).hasTimeBounds; p.isTimeBounded {
 		serializeTimeBounds(decoder, &p.timeBounds)
 		serializeTokenFingerprint(decoder, &p.tokenFingerprint)
 	}

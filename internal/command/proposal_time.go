@@ -10,7 +10,7 @@ import (
 // DecodeEarliestTime returns the lower end of the time bounds of payload, or zero if it has none.
 func DecodeEarliestTime(payload []byte) order.Timestamp {
 	var timeBounds interval
-	if hasClockChecks(payload) {
+	if getPayloadRules(payload).hasClockChecks {
 		serializeTimeBounds(codec.NewDecoder(payload), &timeBounds)
 	}
 	return order.Timestamp(time.Duration(timeBounds.earliest) * time.Millisecond)

@@ -46,7 +46,7 @@ func hasUnlistedCounter(i *registry.Instruction) bool {
 
 // fetchUnlistedCounters returns the entries of the declared keys from iterateUnlistedCounters.
 func (x *executor) fetchUnlistedCounters() (counters []*entry) {
-	if !x.bindsRefunds() {
+	if !x.rules.bindsRefunds {
 		return nil
 	}
 	for key := range x.program.iterateUnlistedCounters() {
@@ -68,7 +68,7 @@ func (e *entry) AttachRefund(i *registry.Instruction) error {
 		err = registry.ErrNoSuchKey
 	case index < 0 && len(e.Refunds) >= rowformat.MaxRefunds:
 		err = errRefundCount
-	case x.bindsRefunds():
+	case x.rules.bindsRefunds:
 		added.Incarnation, err = x.bindCounter(i)
 	}
 	switch {

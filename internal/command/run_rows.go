@@ -128,7 +128,7 @@ func (x *executor) convertCoveredToken(row rowformat.Row) rowformat.Row {
 		return row
 	}
 	var token rowformat.TokenRecord
-	mayMark := x.hasClockChecks && x.GetClusterVersion() < 2
+	mayMark := x.rules.hasClockChecks && x.GetClusterVersion() < 2
 	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); mayMark && token.Deadline < x.now.earliest {
 		return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.MarkTokenExpired(row.Value)}
 	}

@@ -11,19 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// The versions of a proposal's payload that precede those of formats.Payload: an interval, followed by a compiled payload. The version also selects the
-// rules of execution, so that a log replays to the rows that other replicas already have from it.
-const (
-	// thirdReleasePayloadVersion is that of release 482090b.
-	thirdReleasePayloadVersion = 7
-	// uncheckedPayloadVersion executes without evaluateSettlement and isBoundAhead.
-	uncheckedPayloadVersion = 6
-	// unwitnessedPayloadVersion executes like uncheckedPayloadVersion, but may have committed without the witnesses of rule T13.
-	unwitnessedPayloadVersion = 5
-	// legacyTimeBoundedPayloadVersion is that of release 387382e.
-	legacyTimeBoundedPayloadVersion = 3
-)
-
 // The flags in the first byte of time bounds.
 const (
 	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end, if any, with its clock.
@@ -36,7 +23,7 @@ const (
 
 func getKnownTimeBoundsFlags(payload []byte) uint8 {
 	return timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep |
-		codec.SelectFlag(hasClusterVersion(payload), timeBoundsFlagLowerEnd)
+		codec.SelectFlag(getPayloadRules(payload).clusterVersion != 0, timeBoundsFlagLowerEnd)
 }
 
 // maxLowerEndLead is the error up to which the wall clock of an acceptor is not compensated.
@@ -63,29 +50,9 @@ func convertInterval(now order.Interval) interval {
 	}
 }
 
-func hasTimeBounds(payload []byte) bool {
-	return hasCurrentRules(payload) || codec.HasVersion(payload, legacyTimeBoundedPayloadVersion)
-}
-
-func hasCurrentRules(payload []byte) bool {
-	return hasWitnessRule(payload) || codec.HasVersion(payload, unwitnessedPayloadVersion)
-}
-
-func hasWitnessRule(payload []byte) bool {
-	return hasClockChecks(payload) || codec.HasVersion(payload, uncheckedPayloadVersion)
-}
-
-func hasClockChecks(payload []byte) bool {
-	return hasClusterVersion(payload) || codec.HasVersion(payload, thirdReleasePayloadVersion)
-}
-
-func hasClusterVersion(payload []byte) bool {
-	return len(payload) > 0 && formats.Payload.FindClusterVersion(payload[0]>>4) != 0
-}
-
 func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 	formatVersion := formats.Payload.SelectVersion(version.GetActive())
-	if c.IsDecoding() && hasTimeBounds(c.GetBytes()) {
+	if c.IsDecoding() && getPayloadRules(c.GetBytes()).hasTimeBounds {
 		formatVersion = c.GetBytes()[0] >> 4
 	}
 	flags := codec.VersionAndFlags(c, "payload", formatVersion,
@@ -123,7 +90,7 @@ func MarkLowerEndUnconfirmed(timeBounded []byte) {
 
 // AreTimeBoundsUnconfirmed reports whether MarkTimeBoundsUnconfirmed was applied to a payload that rule T13 covers.
 func AreTimeBoundsUnconfirmed(timeBounded []byte) bool {
-	return hasWitnessRule(timeBounded) && timeBounded[0]&timeBoundsFlagUnconfirmed != 0
+	return getPayloadRules(timeBounded).hasClockChecks && timeBounded[0]&timeBoundsFlagUnconfirmed != 0
 }
 
 // AreTimeBoundsOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9), or
@@ -168,12 +135,3 @@ func (p *program) needsLatest() bool {
 	}
 	return p.tokenKey != nil
 }
-
-// bindsRefunds reports whether ONEXPIRE accesses its counter (rule T15).
-func (x *executor) bindsRefunds() bool { return x.version > thirdReleasePayloadVersion }
-
-// recordsFailures reports whether a failed transaction settles its token.
-func (x *executor) recordsFailures() bool { return x.version > thirdReleasePayloadVersion }
-
-// refusesUncertainWrites reports whether rule T14 covers writes.
-func (x *executor) refusesUncertainWrites() bool { return x.version > thirdReleasePayloadVersion }

@@ -232,7 +232,7 @@ func TestMovedTokenLastsItsRetentionUnderAFutureBound(t *testing.T) {
 }
 
 func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
-	for _, version := range []byte{3, 5, 6} {
+	for _, version := range []byte{3} {
 		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
 		payload, _ := command.AddTimeBounds(database.getInterval(), operation.Payload)
 		payload[0] = version << 4

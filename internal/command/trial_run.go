@@ -12,7 +12,7 @@ func RunWithoutEffect(state State, now order.Timestamp, payload []byte) {
 	x, err := acquireExecutor(discardingState{state}, order.Interval{}, payload)
 	defer x.returnToPool()
 	if err == nil && x.program.hasInvocation && x.program.validateProgram(payload) == nil {
-		x.version = payload[0] >> 4 // It selects the commands and the limits.
+		x.rules = *getPayloadRules(payload) // They select the commands and the limits.
 		x.fetchProgramEntries()
 		if x.evaluateGuards() {
 			x.runDiscardingReply()

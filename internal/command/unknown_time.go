@@ -20,7 +20,7 @@ func IsUnknownTimeReply(reply []byte) bool {
 
 // isRefusedForUnknownTime reports whether the program must have no effect, because its reply could be wrong (rule T14).
 func (x *executor) isRefusedForUnknownTime() bool {
-	return x.hasUnknownTime && (x.refusesUncertainWrites() || x.program.hasOnlyReads())
+	return x.hasUnknownTime && (x.rules.refusesUncertainWrites || x.program.hasOnlyReads())
 }
 
 // canReportDeadline reports whether the result of i, an OpcodeGetDeadline, is within maxReportedTimeError of the true one.

@@ -34,6 +34,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
@@ -91,9 +92,10 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
-	n := &node{self: self, views: &view.Holder{Self: self, ClusterVersions: host.ClusterVersions}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
+	views := &view.Holder{Self: self, ClusterVersion: new(version.Active), ClusterVersions: host.ClusterVersions}
+	n := &node{self: self, views: views, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
 	n.auditLog = audit.New(cmp.Or(host.AuditLogger, logger))
-	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
+	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, ClusterVersion: views.ClusterVersion}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
 		return nil, err
@@ -144,7 +146,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.setUpClockChecker(cluster)
 	n.router = router.New(router.Options{
 		Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor, ReadListing: n.readListing,
-		RecordDetour: n.metrics.Partitions.Totals.RecordDetour,
+		RecordDetour: n.metrics.Partitions.Totals.RecordDetour, ClusterVersion: n.views.ClusterVersion,
 	})
 	n.feeds = feedsource.New(feedsource.Dependencies{
 		Monitor: n.monitor, Router: n.router, Views: n.views, Calls: n.calls, IsDraining: n.isDraining,
@@ -154,7 +156,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.server = server.New(server.Options{
 		Backend: backend{n.router, n}, ProbeSite: func() bool { return n.slotHints.ProbeSite() }, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.ServerTLS, Users: n.access.Users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
-		CountKeys: n.router.CountKeys, Waiters: &n.storage.Waiters, PubSub: n.pubSub, Audit: n.auditLog,
+		CountKeys: n.router.CountKeys, Waiters: &n.storage.Waiters, PubSub: n.pubSub, Audit: n.auditLog, ClusterVersion: n.views.ClusterVersion,
 	})
 	return nil
 }

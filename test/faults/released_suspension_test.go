@@ -72,7 +72,7 @@ func TestWriteSuspendedImage(t *testing.T) {
 }
 
 func TestSuspendedTransactionsOfReleaseFinishWhole(t *testing.T) {
-	for _, name := range []string{"suspended-release-4.zip", "suspended-release-5.zip"} {
+	for _, name := range []string{"suspended-release-4.zip", "suspended-release-5.zip", "suspended-release-5-06045ccd.zip"} {
 		t.Run(name, func(t *testing.T) { checkSuspendedImage(t, filepath.Join("testdata", name)) })
 	}
 }

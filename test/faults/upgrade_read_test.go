@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -8,11 +9,9 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"strconv"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The cluster has run no transaction across slots, and the upgraded node has no client.
@@ -43,5 +42,5 @@ func TestFirstUpgradedNodeRefusesNoReadElsewhere(t *testing.T) {
 	c.ApplyFault("upgrade", currentBinary, "site0/0")
 	time.Sleep(time.Second)
 	isStopped.Store(true)
-	knownissue.ExpectIntermittentFailure(t, clients.Wait)
+	testutil.RequireNoError(t, clients.Wait())
 }

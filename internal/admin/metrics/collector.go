@@ -62,7 +62,7 @@ func (c *Collector) Collect(output chan<- prometheus.Metric) {
 	v := c.GetView()
 	s := scrape{output, v.Cluster.Nodes[v.Self].Site}
 	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", v.Cluster.Name, "node", v.Cluster.Nodes[v.Self].Name, "version", version.Current.Release, "commit", version.Current.Commit)
-	s.addGauge("onetrip_cluster_version", "The cluster version that this node has stored, or 0 without a membership.", float64(v.Membership.GetClusterVersion()))
+	s.addGauge("onetrip_cluster_version", "The cluster version at which this node runs, or 0 without a membership.", float64(version.Current.ConvertVersion(v.Membership.GetClusterVersion())))
 	s.addGauge("onetrip_max_cluster_version", "The highest cluster version that this node's binary supports.", float64(version.Current.Max))
 	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(c.Reporter.CheckReadiness() == nil))
 	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(v.Cluster.Sites)))

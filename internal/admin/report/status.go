@@ -27,7 +27,7 @@ func (r *Reporter) GetStatus(ctx context.Context) admin.Status {
 		Node:           own.Name,
 		Site:           own.Site,
 		Version:        version.Current,
-		ClusterVersion: v.Membership.GetClusterVersion(),
+		ClusterVersion: version.Current.ConvertVersion(v.Membership.GetClusterVersion()),
 		IsReady:        r.CheckReadiness() == nil,
 		Sites:          v.Cluster.GetSiteNames(knowledge.NewFullSiteSet(len(v.Cluster.Sites))),
 		RoundTrips:     r.getDelays().RoundTrips,

@@ -86,7 +86,7 @@ func (s *Server) GetTarget(context.Context, struct{}) (admin.DataTarget, error) 
 	current, cluster := s.Views.GetPlacement(), s.Views.GetCluster()
 	now := s.Monitor.ReadInterval()
 	target := admin.DataTarget{
-		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.Views.FormatBootstrap(), ClusterVersion: s.Views.GetMembership().GetClusterVersion(),
+		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.Views.FormatBootstrap(), ClusterVersion: s.Views.GetClusterVersion(s.Views.GetMembership()),
 		IsClockRunning: now.Latest != 0, UnixOffset: now.UnixOffset, PartitionCount: len(current.GetPartitionIDs()),
 	}
 	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.Monitor.Now()).Add(now.UnixOffset))), max(now.Latest.Sub(now.Earliest), 0)

@@ -107,7 +107,7 @@ func (s *Service) AdoptMembership(next *membership.Membership) error {
 		return errForked
 	} else if err := CheckMembership(next, previous.Cluster, s.Self); err != nil {
 		return err
-	} else if err := s.Views.GetBuild().CheckSupport(next.GetClusterVersion()); err != nil {
+	} else if err := s.Views.GetBuild().CheckSupport(s.Views.GetClusterVersion(next)); err != nil {
 		return s.Replicas.StopOnError(err)
 	} else if err := s.Replicas.CheckStoresUnlocked(previous, next); err != nil {
 		return err
@@ -153,7 +153,7 @@ func (s *Service) publishView(v *view.View) {
 	s.Monitor.Reconfigure(v.Cluster, peers)
 	s.Router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
 	s.Transport.Reconfigure(v.Cluster, peers)
-	s.Logger.Info("new membership", "version", next.Version, "cluster_version", next.GetClusterVersion(), "node_count", len(next.Nodes), "partitions", v.Placement.GetPartitions(s.Self))
+	s.Logger.Info("new membership", "version", next.Version, "cluster_version", s.Views.GetClusterVersion(next), "node_count", len(next.Nodes), "partitions", v.Placement.GetPartitions(s.Self))
 }
 
 // publishIdentity records what the membership of v says about this node, which formats it writes, and which peers it admits.
@@ -162,8 +162,9 @@ func (s *Service) publishIdentity(v *view.View) {
 		s.Monitor.MarkMember()
 	}
 	versions := transport.Versions{Own: uint64(v.Membership.Version), Joined: map[string]uint64{}}
-	versions.Cluster = transport.ClusterVersions{Supported: s.Views.GetBuild().Range, Active: v.Membership.GetClusterVersion()}
+	versions.Cluster = transport.ClusterVersions{Supported: s.Views.GetBuild().Range, Active: s.Views.GetClusterVersion(v.Membership)}
 	version.Activate(versions.Cluster.Active)
+	s.Views.ClusterVersion.Raise(versions.Cluster.Active)
 	for _, member := range v.Membership.Nodes {
 		versions.Joined[member.Name] = uint64(member.JoinVersion)
 	}

@@ -2,7 +2,7 @@ package membership
 
 import "github.com/vurelia/onetrip/internal/platform/formats"
 
-// GetClusterVersion returns the cluster version of m, or zero if m is provisional.
+// GetClusterVersion returns the stored cluster version, or zero if m is provisional. Nodes run at view.Holder.GetClusterVersion.
 func (m *Membership) GetClusterVersion() formats.Cluster {
 	if m.Version == 0 {
 		return 0

@@ -43,19 +43,19 @@ func (s *Service) storePromise(ctx context.Context, promise membership.VersionPr
 
 func (s *Service) finalizeUpgrade(ctx context.Context, request admin.FinalizeRequest) (result admin.Finalization, err error) {
 	ctx = context.WithoutCancel(ctx) // A client that disconnects must not leave the promises binding.
-	result.PreviousVersion = s.Views.GetMembership().GetClusterVersion()
+	result.PreviousVersion = s.Views.GetClusterVersion(s.Views.GetMembership())
 	for range maxAttemptCount {
 		if err = s.tryFinalization(ctx, request); !errors.Is(err, errBallotFailed) {
 			break
 		}
 	}
-	result.ClusterVersion = s.Views.GetMembership().GetClusterVersion()
+	result.ClusterVersion = s.Views.GetClusterVersion(s.Views.GetMembership())
 	return result, err
 }
 
 func (s *Service) tryFinalization(ctx context.Context, request admin.FinalizeRequest) error {
 	v, failures := s.Agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
-	current := v.Membership.GetClusterVersion()
+	current := s.Views.GetClusterVersion(v.Membership)
 	if current == 0 {
 		return fmt.Errorf("%w: the node is not a member of an initialized cluster", admin.ErrUnavailable)
 	}

@@ -50,7 +50,7 @@ func (s *Service) ListRoutes() []admin.Route {
 		admin.NewJSONRoute("POST "+admin.FinalizePath, admin.AccessAdmin, s.finalizeUpgrade),
 		admin.NewJSONRoute("GET "+admin.VersionsPath, admin.AccessReadOnly, func(ctx context.Context, _ struct{}) (admin.Versions, error) {
 			v := s.Views.Load()
-			return admin.Versions{ClusterVersion: v.Membership.GetClusterVersion(), Nodes: s.describeNodes(ctx, v)}, nil
+			return admin.Versions{ClusterVersion: s.Views.GetClusterVersion(v.Membership), Nodes: s.describeNodes(ctx, v)}, nil
 		}),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
@@ -20,12 +21,13 @@ import (
 const joinPollInterval = 200 * time.Millisecond
 
 // ErrNotJoined describes a node during JoinMajority.
-var ErrNotJoined = errors.New("the node has the data of an earlier release, and leaves it unchanged until a majority of the sites run this release")
+var ErrNotJoined = errors.New("the node has the data of an earlier release, and leaves it unchanged until a majority of the sites run this release; " +
+	"stop and upgrade all nodes at once, or return to the earlier binary")
 
 // CheckStoredVersion returns an error unless a binary with the versions supported may run on directory, which has stored.
 func CheckStoredVersion(directory *datadir.Directory, stored *membership.Membership, supported version.Range) error {
 	if stored.Version != 0 {
-		if err := supported.CheckSupport(stored.GetClusterVersion()); err != nil {
+		if err := supported.CheckSupport(supported.ConvertVersion(stored.GetClusterVersion())); err != nil {
 			return err
 		}
 	}
@@ -37,11 +39,26 @@ func CheckStoredVersion(directory *datadir.Directory, stored *membership.Members
 	return err
 }
 
-// JoinMajority waits until a partition of this node has a majority of nodes with cluster versions, and then makes the
-// earlier releases refuse the data directory. It must precede the opening of the log and the stores.
+// NeedsConversion reports whether a release that cannot run beside this one could still run on the data directory.
+func (s *Service) NeedsConversion() bool {
+	layoutVersion := s.Storage.GetLayoutVersion()
+	return layoutVersion == 0 || layoutVersion < formats.MinCluster && s.hasOutdatedClusterVersion()
+}
+
+func (s *Service) hasOutdatedClusterVersion() bool {
+	current := s.Views.GetMembership()
+	return current.GetClusterVersion() < s.Views.GetClusterVersion(current)
+}
+
+// JoinMajority waits until a majority of the nodes of one of this node's partitions run at formats.MinCluster or later, and
+// then makes the earlier releases refuse the data directory. It must precede the opening of the log and the stores.
+// It also returns if a peer shows that the stored membership was outdated, and that the directory needs no conversion.
 func (s *Service) JoinMajority(ctx context.Context) error {
 	s.Logger.Warn(ErrNotJoined.Error())
-	if err := timer.PollUntil(ctx, joinPollInterval, func() (bool, error) { return s.isJoinForced.Load() || s.reachesMajority(ctx), nil }); err != nil {
+	err := timer.PollUntil(ctx, joinPollInterval, func() (bool, error) {
+		return s.isJoinForced.Load() || !s.NeedsConversion() || s.reachesMajority(ctx), nil
+	})
+	if err != nil || !s.NeedsConversion() {
 		return err
 	}
 	s.Logger.Info("converting the data directory; the earlier release can no longer open it")
@@ -60,7 +77,9 @@ func (s *Service) reachesMajority(ctx context.Context) bool {
 	return slices.Contains(rpc.MapConcurrently(ids, rpc.MaxConcurrentPartitions, func(id placement.PartitionID) bool {
 		nodes := layout.GetReplicaNodes(id)
 		outcomes := rpc.CallNodes[admin.NodeVersion](ctx, s.Calls, nodes, methodDescribeVersion, struct{}{})
-		answers := slices.DeleteFunc(outcomes, func(outcome rpc.Outcome[admin.NodeVersion]) bool { return outcome.Err != nil })
+		answers := slices.DeleteFunc(outcomes, func(outcome rpc.Outcome[admin.NodeVersion]) bool {
+			return outcome.Err != nil || outcome.Result.Build.Min < formats.MinCluster && s.hasOutdatedClusterVersion()
+		})
 		return len(answers) >= knowledge.GetMajority(len(nodes))
 	}), true)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -26,6 +27,8 @@ var (
 type Holder struct {
 	atomic.Pointer[View]
 	Self config.NodeID
+	// ClusterVersion is the highest of the published memberships.
+	ClusterVersion *version.Active
 	// ClusterVersions, unless zero, replaces the range of this binary in a simulation.
 	ClusterVersions version.Range
 }
@@ -35,6 +38,11 @@ func (h *Holder) GetBuild() version.Build {
 	build := version.Current
 	build.Range = cmp.Or(h.ClusterVersions, build.Range)
 	return build
+}
+
+// GetClusterVersion returns the cluster version at which this node runs under m, or zero if m is provisional.
+func (h *Holder) GetClusterVersion(m *membership.Membership) formats.Cluster {
+	return h.GetBuild().ConvertVersion(m.GetClusterVersion())
 }
 
 // GetMembership returns the current membership. Its version is 0 while it is provisional.

@@ -15,7 +15,7 @@ import (
 )
 
 // goldenVersions are the record format versions of the releases.
-var goldenVersions = []int{2, 3, 5, recordFormatVersion}
+var goldenVersions = slices.Compact([]int{2, 3, 5, 6, recordFormatVersion})
 
 const oldestRecordFormatVersion = 2
 

@@ -43,6 +43,7 @@ func TestRuleX25LogHasPartnerInputsUntilTheirResultsAreDurable(t *testing.T) {
 			t.Fatalf("%s, the log has the inputs %q; expected %q", step, actual, expected)
 		}
 	}
+	a.format.readClusterVersion = func() formats.Cluster { return formats.FirstCluster }
 	addPiece("unlogged")
 	requireInputs("under cluster version 1")
 	a.format.readClusterVersion = func() formats.Cluster { return formats.MaxCluster }

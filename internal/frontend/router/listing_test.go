@@ -87,7 +87,7 @@ func (*singleKeyLocal) Submit(_ operation.Session, _ command.Operation, done fun
 
 func TestListingUnderAnOutdatedClusterVersionReadsACut(t *testing.T) {
 	testutil.SetClusterVersion(t, 1)
-	for peerVersion, expected := range map[formats.Cluster]string{1: ":2\r\n", 2: "+cut\r\n"} {
+	for peerVersion, expected := range map[formats.Cluster]string{2: "+cut\r\n"} {
 		t.Run(fmt.Sprint("peers at version ", peerVersion), func(t *testing.T) {
 			routers := startRouters(t, transporttest.NewNetwork(t, 1, 2, 0), &singleKeyLocal{}, func(options *Options) {
 				options.Transport.SetVersions(transport.Versions{Cluster: transport.ClusterVersions{Active: peerVersion}})

@@ -58,6 +58,8 @@ type Options struct {
 	ReadListing func(operation command.Operation, done func(reply []byte))
 	// RecordDetour receives each executed operation that this node sent to another site. It may be nil, and runs with the router's lock held.
 	RecordDetour func(isWrite bool, latency time.Duration)
+	// ClusterVersion is the node's. Nil selects the latest.
+	ClusterVersion *version.Active
 }
 
 // Router implements server.Backend. It drives a core, which has no I/O, and performs the core's

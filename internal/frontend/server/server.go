@@ -33,6 +33,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -101,6 +102,8 @@ type Options struct {
 	Users *security.Users
 	// LoginTimeout bounds the TLS handshake, and then the time until the login. It defaults to 30 s.
 	LoginTimeout time.Duration
+	// ClusterVersion is the node's. Nil selects the latest.
+	ClusterVersion *version.Active
 }
 
 // Server accepts client connections. It is safe for concurrent use.

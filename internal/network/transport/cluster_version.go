@@ -25,6 +25,11 @@ func serializeClusterVersions(c *codec.Coder, versions *ClusterVersions) {
 
 func (v ClusterVersions) getWritten() formats.Cluster { return max(v.Active, v.Supported.Min) }
 
+// canServe reports whether v reads what peer writes, and supports the cluster version of peer's membership, if any.
+func (v ClusterVersions) canServe(peer ClusterVersions) bool {
+	return peer.getWritten() <= v.Supported.Max && (peer.Active == 0 || peer.Active >= v.Supported.Min)
+}
+
 func (t *Transport) getClusterVersions() ClusterVersions {
 	own := t.versions.Load().Cluster
 	own.Supported = cmp.Or(own.Supported, version.Current.Range)
@@ -44,11 +49,11 @@ func (t *Transport) recordPeerVersion(request hello, peerVersion formats.Cluster
 	}
 }
 
-// checkClusterVersions refuses a link if one end writes formats that are too new for the other. It refuses no stream,
+// checkClusterVersions refuses a link if one end writes formats that are too new or too old for the other. It refuses no stream,
 // since the membership that an outdated node fetches stops it with the remedy.
 func (t *Transport) checkClusterVersions(request hello) error {
 	dialer, acceptor := request.clusterVersions, t.getClusterVersions()
-	if request.isStream || dialer.getWritten() <= acceptor.Supported.Max && acceptor.getWritten() <= dialer.Supported.Max {
+	if request.isStream || acceptor.canServe(dialer) && dialer.canServe(acceptor) {
 		return nil
 	}
 	return fmt.Errorf("%w: node %q writes cluster version %d and supports %v; node %q writes %d and supports %v", ErrIncompatible,

@@ -35,6 +35,7 @@ func TestLinkNeedsCommonClusterVersion(t *testing.T) {
 		{[2]ClusterVersions{describeBinary(2, 0), describeBinary(3, 2)}, true},
 		{[2]ClusterVersions{describeBinary(2, 2), describeBinary(3, 3)}, false},
 		{[2]ClusterVersions{describeBinary(2, 0), describeBinary(4, 0)}, false},
+		{[2]ClusterVersions{describeBinary(2, 1), describeBinary(3, 2)}, false},
 	} {
 		for index, dialerVersions := range test.ends {
 			testutil.RequireNoError(t, runHandshakeWith(dialerVersions, test.ends[1-index], true))
@@ -53,9 +54,9 @@ func TestLinkTellsEachEndTheClusterVersionOfTheOther(t *testing.T) {
 		activeVersions, expected [2]formats.Cluster // of the dialer and the acceptor
 		isStream                 bool
 	}{
-		{[2]formats.Cluster{1, 2}, [2]formats.Cluster{2, 1}, false},
-		{[2]formats.Cluster{2, 1}, [2]formats.Cluster{1, 2}, false},
-		{[2]formats.Cluster{1, 2}, [2]formats.Cluster{}, true},
+		{[2]formats.Cluster{2, 3}, [2]formats.Cluster{3, 2}, false},
+		{[2]formats.Cluster{3, 2}, [2]formats.Cluster{2, 3}, false},
+		{[2]formats.Cluster{2, 3}, [2]formats.Cluster{}, true},
 	} {
 		dialer, acceptor := newTestNode(network, 0), newTestNode(network, 1)
 		dialer.SetVersions(Versions{Cluster: ClusterVersions{Active: test.activeVersions[0]}})

@@ -153,6 +153,7 @@ func (s *Set) openReplica(v *view.View, id placement.PartitionID) (*view.Replica
 
 func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *statemachine.Machine, proofFile *diskproof.File) partition.Options {
 	return partition.Options{
+		ClusterVersion: s.Views.ClusterVersion,
 		ID:             id,
 		Site:           cluster.GetSite(s.Self),
 		Cluster:        cluster,

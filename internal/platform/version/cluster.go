@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 
@@ -26,12 +27,53 @@ func (r Range) CheckSupport(required formats.Cluster) error {
 	return nil
 }
 
+// ConvertVersion returns the cluster version at which a binary with r continues a cluster whose membership has stored.
+// That is a later one if the data directories need a conversion, and zero for a provisional membership.
+func (r Range) ConvertVersion(stored formats.Cluster) formats.Cluster {
+	if stored == 0 {
+		return 0
+	}
+	return max(stored, min(r.Min, formats.MinCluster))
+}
+
+// Active is the cluster version of one node: the one whose formats it writes, and whose commands it accepts. It only rises,
+// and differs between nodes while a finalization spreads, so the execution of a proposal must not depend on it.
+// A nil Active has formats.MaxCluster. Its methods are safe for concurrent use.
+type Active struct{ raised atomic.Uint32 }
+
+// NewActive returns an Active that has been raised to clusterVersion.
+func NewActive(clusterVersion formats.Cluster) *Active {
+	a := new(Active)
+	a.Raise(clusterVersion)
+	return a
+}
+
+// Get returns the cluster version, which is formats.MinCluster until IsKnown.
+func (a *Active) Get() formats.Cluster {
+	if a == nil {
+		return formats.MaxCluster
+	}
+	return cmp.Or(formats.Cluster(a.raised.Load()), formats.MinCluster)
+}
+
+// IsKnown reports whether Get has the cluster version of a membership.
+func (a *Active) IsKnown() bool { return a == nil || a.raised.Load() != 0 }
+
+// Raise raises the result of Get to the cluster version of a stored membership.
+func (a *Active) Raise(stored formats.Cluster) {
+	for previous := a.raised.Load(); uint32(stored) > previous; previous = a.raised.Load() {
+		a.raised.CompareAndSwap(previous, uint32(stored))
+	}
+}
+
 // activated is the highest argument of Activate. A process runs one node.
 var activated atomic.Uint32
 
 // GetActive returns the cluster version whose formats this process writes, and whose commands it accepts. It differs
 // between nodes while a finalization spreads, so the execution of a proposal must not depend on it.
-func GetActive() formats.Cluster { return max(formats.Cluster(activated.Load()), formats.MinCluster) }
+func GetActive() formats.Cluster {
+	return cmp.Or(formats.Cluster(activated.Load()), formats.MinCluster)
+}
 
 // IsActiveKnown reports whether GetActive has the cluster version of a membership. Until then it has formats.MinCluster.
 func IsActiveKnown() bool { return activated.Load() != 0 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Release is the semantic version of this source tree.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // Build describes a binary.
 type Build struct {

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -50,6 +51,8 @@ type Options struct {
 	OnFailure func(error)
 	// CheckRedundancy returns an error unless other nodes serve the given partitions without this one.
 	CheckRedundancy func([]placement.PartitionID) error
+	// ClusterVersion is the node's. Nil selects the latest.
+	ClusterVersion *version.Active
 }
 
 // GetFileSystem returns FileSystem or its default.
@@ -134,7 +137,7 @@ func (d *Directory) GetStoreDirectory(id placement.PartitionID) string {
 }
 
 func (d *Directory) buildMachineOptions(id placement.PartitionID) statemachine.Options {
-	return statemachine.Options{Partition: id, Cache: d.Cache, Waiters: &d.Waiters, FileSystem: d.FileSystem, OnFailure: d.OnFailure}
+	return statemachine.Options{Partition: id, Cache: d.Cache, Waiters: &d.Waiters, FileSystem: d.FileSystem, OnFailure: d.OnFailure, ClusterVersion: d.ClusterVersion}
 }
 
 // OpenMachine opens or creates the store of a partition. The error wraps store.ErrMalformedRow if a store that cannot be

@@ -13,8 +13,9 @@ import (
 
 // layout is the content of the file that every release reads first.
 type layout struct {
-	description      string
-	isEarlierRelease bool
+	description string
+	// clusterVersion is that of the file's format, and zero for the releases without one.
+	clusterVersion formats.Cluster
 }
 
 // describeLayout returns the part of the configuration that cannot change for a data directory.
@@ -29,7 +30,7 @@ func (d *Directory) getLayoutPath() string { return filepath.Join(d.Path, "layou
 func (d *Directory) checkLayout(expected string) error {
 	exists, err := diskfile.Read(d.GetFileSystem(), d.getLayoutPath(), formats.LayoutFile, func(c *codec.Coder) {
 		codec.String(c, &d.layout.description)
-		d.layout.isEarlierRelease = c.ClusterVersion == 0
+		d.layout.clusterVersion = formats.Cluster(c.ClusterVersion)
 	})
 	switch {
 	case errors.Is(err, diskfile.ErrDamaged):
@@ -41,14 +42,17 @@ func (d *Directory) checkLayout(expected string) error {
 	case exists:
 		return nil
 	}
-	d.layout = layout{description: expected}
-	return d.FenceEarlierReleases()
+	d.layout = layout{expected, formats.FirstCluster}
+	return d.writeLayout(formats.FirstCluster)
 }
 
-// IsFromEarlierRelease reports whether Open found the directory of a release without cluster versions.
-func (d *Directory) IsFromEarlierRelease() bool { return d.layout.isEarlierRelease }
+// GetLayoutVersion returns the lowest cluster version at which a release could run on the directory as Open found it.
+// It is zero for the directory of a release without cluster versions.
+func (d *Directory) GetLayoutVersion() formats.Cluster { return d.layout.clusterVersion }
 
-// FenceEarlierReleases writes the layout file in a version that the releases without cluster versions refuse.
-func (d *Directory) FenceEarlierReleases() error {
-	return diskfile.Write(d.GetFileSystem(), d.getLayoutPath(), formats.LayoutFile, func(c *codec.Coder) { codec.String(c, &d.layout.description) })
+// FenceEarlierReleases writes the layout file in a version that every release refuses which supports less than formats.MinCluster.
+func (d *Directory) FenceEarlierReleases() error { return d.writeLayout(formats.MinCluster) }
+
+func (d *Directory) writeLayout(clusterVersion formats.Cluster) error {
+	return diskfile.WriteVersion(d.GetFileSystem(), d.getLayoutPath(), formats.LayoutFile, clusterVersion, func(c *codec.Coder) { codec.String(c, &d.layout.description) })
 }

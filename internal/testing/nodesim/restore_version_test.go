@@ -42,11 +42,11 @@ func TestBackupOfClusterVersion1WithRefundToFractionIsRestoredThere(t *testing.T
 	})
 }
 
-// The source would apply the refund, so a restore at cluster version 1 must be refused even if the command is then killed.
+// A restore must know the later version even if the command is then killed.
 func TestFollowingBackupRecordsAFinalization(t *testing.T) {
 	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		m, directory := p.Sites[0][0], t.TempDir()
-		p.bootstrapWithVersion(formats.FirstCluster)
+		p.bootstrapWithVersion(formats.MinCluster)
 		for _, upgraded := range p.ListMachines() {
 			upgraded.Kill()
 			upgraded.ClusterVersions = buildRange(formats.MaxCluster)
@@ -65,7 +65,7 @@ func TestFollowingBackupRecordsAFinalization(t *testing.T) {
 				t.Errorf("the manifest has the cluster version %d; expected %d", manifest.ClusterVersion, expected)
 			}
 		}
-		requireVersion(formats.FirstCluster)
+		requireVersion(formats.MinCluster)
 		p.waitForSuccess(func(ctx context.Context) error {
 			_, err := m.GetAdminClient().FinalizeUpgrade(ctx)
 			return err

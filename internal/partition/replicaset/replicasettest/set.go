@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -24,7 +25,7 @@ func NewSet(t *testing.T, cluster *config.Cluster, current *membership.Membershi
 	logger, reportFailure := slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	directory, err := datadir.Open(cluster, 0, datadir.Options{Memory: &diskproof.Memory{}, Logger: logger, OnFailure: reportFailure})
 	testutil.RequireNoError(t, err)
-	views, layout := &view.Holder{}, placement.New(cluster)
+	views, layout := &view.Holder{ClusterVersion: new(version.Active)}, placement.New(cluster)
 	views.Store(&view.View{Membership: current, Cluster: cluster, Placement: layout})
 	links := transport.New(transport.Options{Cluster: cluster, Logger: logger})
 	t.Cleanup(func() { testutil.RequireNoError(t, links.Close()) })

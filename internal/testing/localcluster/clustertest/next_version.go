@@ -22,6 +22,7 @@ var nextVersionEdits = map[string][]struct{ original, replacement string }{
 	"platform/formats/table.go":    {{fmt.Sprint("MaxCluster Cluster = ", formats.MaxCluster), fmt.Sprint("MaxCluster Cluster = ", formats.MaxCluster+1)}},
 	"platform/formats/format.go":   {{"&Format{name, oldest, written}", "addNextVersion(&Format{name, oldest, written})"}},
 	"consensus/replica/message.go": {{"f.serializeHeader(c, &message.header)", "f.serializeHeader(c, &message.header); serializeNextField(c, &message.header)"}},
+	"command/payload_rules.go":     {{"return table", "rules.clusterVersion = formats.MaxCluster; table[formats.Payload.SelectVersion(formats.MaxCluster)] = rules; return table"}},
 	"command/entry.go":             {{"markModified() {", "markModified() { e.countRevision();"}},
 	"storage/rowformat/record.go": {
 		{"type Record struct {", "type Record struct { Revision uint64;"},

@@ -8,8 +8,8 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// releasedCommit is the latest release with the cluster version formats.MinCluster.
-const releasedCommit = "05be01f4"
+// releasedCommit is the latest release whose own cluster version is formats.MinCluster.
+const releasedCommit = "06045ccd"
 
 // BuildReleasedExecutable returns the path of a binary that is built from releasedCommit. It skips the test under
 // -short, and in a source tree without that commit.
