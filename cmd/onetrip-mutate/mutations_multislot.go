@@ -113,7 +113,7 @@ var multiSlotMutations = []mutation{
 	{"several slots: the pieces on a hot key have no window", "exceedsPieceWindow",
 		"excessCount < backloggedPieceWindow", "true",
 		"testing/sim.TestBurstOfTransactionsOnOneKeyIsLimitedToItsWindow"},
-	{"several slots: the backlog of a key refuses no piece", "hasKeyBacklog",
+	{"several slots: the backlog of a key refuses no piece", "findBackloggedKey",
 		"queue[0].Position.Timestamp < bound.Timestamp", "false",
 		"testing/sim.TestChainOfTransactionsBeyondCapacityIsOnlyRefused"},
 	{"several slots: a part is accepted although a key has a tombstone", "checkReadPart",

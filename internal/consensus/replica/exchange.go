@@ -108,6 +108,8 @@ func (r *Replica) queryMissingInputs() {
 		switch {
 		case c.proposal.isSuspended && r.isSuspensionStalled():
 			interval = suspendedQueryInterval
+		case r.areMissingPartnersExecuting(c) && !r.isInputLate(c):
+			continue
 		case !c.proposal.schedule.LeadsAllQueues(): // Its partners usually wait too, and queries for a whole queue would slow the exchange of its head.
 			interval = min(3*(c.queriedAt-c.coveredAt), suspendedQueryInterval)
 		}
@@ -116,6 +118,25 @@ func (r *Replica) queryMissingInputs() {
 			r.queryInputs(c, peers)
 		}
 	}
+}
+
+// areMissingPartnersExecuting reports whether each partner whose input c lacks has lately sent another input.
+func (r *Replica) areMissingPartnersExecuting(c *piece) bool {
+	for index, producer := range c.participants {
+		if index != c.ownIndex && c.inputs[index] == nil && !r.transactions.exchange.getPartner(producer.partition).hasInputSince(r.now.Monotonic-maxQueryInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+// isInputLate reports whether executing partners should have sent their inputs for c. They reach their pieces at about the time
+// at which this replica publishes its own input. Before that, a query can only find that the attempt is void.
+func (r *Replica) isInputLate(c *piece) bool {
+	if c.inputs[c.ownIndex] == nil {
+		return r.now.Monotonic-c.coveredAt > r.roundTimeout
+	}
+	return r.now.Monotonic-c.publishedAt > transactionTickInterval
 }
 
 func (r *Replica) listPeersByDistance() []knowledge.Site {

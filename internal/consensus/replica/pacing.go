@@ -92,7 +92,7 @@ func (r *Replica) newRequestPacer() requestPacer {
 func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 	r.followRetryLane(q, e)
 	if r.exceedsRemainingTime(q) {
-		if q.deadline-r.now.Monotonic < r.limits.RequestTimeout/2 {
+		if r.isPastBacklogTimeout(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
 		return false

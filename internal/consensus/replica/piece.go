@@ -24,6 +24,7 @@ type piece struct {
 	isCollected bool
 	// coveredAt is the first tick at which the frontier covered the piece, or zero.
 	coveredAt, queriedAt time.Duration
+	publishedAt          time.Duration // of the own input
 	peerQueryCount       int
 }
 
@@ -168,7 +169,7 @@ func (r *Replica) finishPieceTask(t *task) bool {
 	c := r.transactions.pieces.findPiece(p)
 	c.hasNewInput = &c.inputs[0] != &t.piece.inputs[0]
 	if len(result.Input) > len(c.inputs[c.ownIndex]) {
-		c.inputs[c.ownIndex] = result.Input
+		c.inputs[c.ownIndex], c.publishedAt = result.Input, r.now.Monotonic
 		r.publishAnswer(c, answer{kind: answerInput, input: result.Input})
 	}
 	switch {

@@ -34,7 +34,7 @@ func (r *Replica) listInterleavedRequests(n *negotiation, s *stream) (interleave
 // canInterleave reports whether q is a write but no piece, and assignRequests would neither refuse nor delay it. A script needs a microsecond of its own.
 // Reads link long chains of pieces, whose timestamps would then cross in every round.
 func (r *Replica) canInterleave(q *request, s *stream) bool {
-	return !q.IsRead && q.Transaction == nil && q.attempt == nil && !q.isAnswered && !q.MayBecomeSlotWide && q.excludedEpoch != s.epoch.number &&
+	return !q.IsRead && q.Transaction == nil && q.attempt == nil && q.waitQueue == nil && !q.isAnswered && !q.MayBecomeSlotWide && q.excludedEpoch != s.epoch.number &&
 		len(q.Payload) <= maxUnsplitBytes && !r.exceedsRemainingTime(q) && r.checkRequest(q) == ClaimValid &&
 		!q.hasReturnedPredecessor() && !r.isRefusedForPartner(&q.Request) && (q.IsAbandoned == nil || !q.IsAbandoned())
 }

@@ -51,21 +51,34 @@ func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, transaction *Transacti
 // exceedsRemainingTime reports whether a proposal of q, which is no piece, could time out behind pieces, with an unknown outcome.
 // With a whole timeout left, the limit is that at which exceedsKeyBacklog refuses every piece, so that new pieces do not starve q.
 func (r *Replica) exceedsRemainingTime(q *request) bool {
+	_, isBacklogged := r.findExcessiveBacklog(q)
+	return isBacklogged
+}
+
+// findExcessiveBacklog returns a key for which exceedsRemainingTime holds.
+func (r *Replica) findExcessiveBacklog(q *request) (key order.KeyHash, isFound bool) {
 	if len(r.transactions.pieces.pending) == 0 || q.Transaction != nil || q.isCollection {
-		return false
+		return 0, false
 	}
 	remainingFraction := min(float64(q.deadline-r.now.Monotonic)/float64(r.limits.RequestTimeout), 1)
-	return r.hasKeyBacklog(r.listAwaitedKeys(q), time.Duration(2*remainingFraction*float64(max(r.roundTimeout, minRoundTimeout))))
+	return r.findBackloggedKey(r.listAwaitedKeys(q), time.Duration(2*remainingFraction*float64(max(r.roundTimeout, minRoundTimeout))))
 }
 
 // hasKeyBacklog reports whether the queue of one of keys is more than limit behind the decided position.
 func (r *Replica) hasKeyBacklog(keys []order.KeyHash, limit time.Duration) bool {
+	_, isFound := r.findBackloggedKey(keys, limit)
+	return isFound
+}
+
+func (r *Replica) findBackloggedKey(keys []order.KeyHash, limit time.Duration) (key order.KeyHash, isFound bool) {
 	bound := r.transactions.decided
 	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit)
-	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		queue := r.scheduler.GetQueue(key)
-		return len(queue) > 0 && queue[0].Position.Epoch <= bound.Epoch && queue[0].Position.Timestamp < bound.Timestamp
-	})
+	for _, key := range keys {
+		if queue := r.scheduler.GetQueue(key); len(queue) > 0 && queue[0].Position.Epoch <= bound.Epoch && queue[0].Position.Timestamp < bound.Timestamp {
+			return key, true
+		}
+	}
+	return 0, false
 }
 
 // enterPieceWindows counts a piece until its answer.

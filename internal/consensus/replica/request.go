@@ -55,6 +55,7 @@ type request struct {
 	// isReusable marks a finished write or barrier read to which only timeouts refers.
 	isReusable bool
 	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
+	waitQueue  *waitQueue      // see waitQueueTable
 	// These two are for a piece. isPaced is set once the links could take it.
 	negotiation *negotiation
 	isPaced     bool
@@ -133,10 +134,11 @@ func (r *Replica) canAssign(e *epoch) bool {
 // assignRequests gives each request that is ready a sequence number in one of this site's streams.
 func (r *Replica) assignRequests() {
 	r.returnBarrierReads()
-	r.requests.sortUnassigned()
-	r.declareUndeclaredKeys()
 	e := r.epochs.getIssuing()
 	canAssign := r.canAssign(e)
+	r.releaseWaitingRequests(!canAssign || r.learner.isReturningRequests)
+	r.requests.sortUnassigned()
+	r.declareUndeclaredKeys()
 	r.requests.reachedTime = r.computeReachedTime(e)
 	r.assignDuePieces(e, canAssign)
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
@@ -164,6 +166,9 @@ func (r *Replica) assignRequests() {
 				return false
 			}
 			r.finishRequest(q)
+			return true
+		}
+		if canAssign && claimStatus == ClaimValid && !r.learner.isReturningRequests && r.enqueueBehindBacklog(q) {
 			return true
 		}
 		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0

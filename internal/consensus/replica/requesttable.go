@@ -23,6 +23,7 @@ type requestTable struct {
 	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
 	timeouts           []*request               // in deadline order
 	unassigned         []*request               // need a proposal
+	waitQueues         waitQueueTable           // need a proposal, but wait for the backlog of a key
 	free               []*request
 	isUnassignedSorted bool
 	deferral           deferral      // of unassigned

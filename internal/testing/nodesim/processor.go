@@ -22,6 +22,8 @@ const (
 	readByteCost   = 30 * time.Nanosecond
 	executionCost  = 18 * time.Microsecond
 	readCost       = 5 * time.Microsecond
+	// unfinishedPieceCost is that of a run that only produces an input. It has no share of replication and storage, unlike executionCost.
+	unfinishedPieceCost = 3 * time.Microsecond
 	// minSleepDuration batches the costs, since each sleep takes real time.
 	minSleepDuration = 50 * time.Microsecond
 )
@@ -94,6 +96,18 @@ func (p *processor) wrapMachine(wrapped replica.StateMachine) replica.StateMachi
 func (m chargedMachine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) ([]byte, []order.KeyHash) {
 	m.processor.spendTime(executionCost + time.Duration(m.processor.extraExecutionCost.Load()))
 	return m.StateMachine.Execute(position, keys, payload, needsReply)
+}
+
+// ExecutePiece charges each run: a piece runs once for its own input, and again with its partners'.
+func (m chargedMachine) ExecutePiece(position order.Position, keys []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) order.PieceResult {
+	result := m.StateMachine.ExecutePiece(position, keys, payload, inputs, needsReply)
+	if result.IsFinished {
+		m.processor.addCost(executionCost + time.Duration(m.processor.extraExecutionCost.Load()))
+	} else {
+		m.processor.addCost(unfinishedPieceCost)
+	}
+	m.processor.spendTime(0)
+	return result
 }
 
 func (m chargedMachine) Read(payload []byte) ([]byte, bool) {
