@@ -31,7 +31,7 @@ type benchFlags struct {
 	overloadFactor                          float64
 	overloadOffset, overloadDuration        time.Duration
 	keyCount                                int
-	preloadsOnly                            bool
+	preloadsOnly, spreadsRandomly           bool
 	scale, cartShare                        float64
 	duration                                time.Duration
 	printsTimeline                          bool
@@ -84,7 +84,10 @@ func newBenchCommand() *cobra.Command {
 	set.DurationVar(&options.Warmup, "warmup", 0, "initial part of the load that the latency and CPU figures exclude")
 	set.BoolVar(&options.ShouldPreload, "preload", false, "store key_count keys before the load")
 	set.StringVar(&options.ReusedPrefix, "reuse", "", "use the keys of an earlier run, given its key prefix")
-	set.BoolVar(&options.ShouldSpreadRandomly, "spread-randomly", false, "send each command to any node of its site, not to the owner of its slot")
+	set.StringVar((*string)(&options.Routing), "routing", string(bench.RoutingTopology),
+		"topology: as a stock cluster client at the shard addresses; client: to random client addresses; direct: to the owners' client addresses")
+	set.BoolVar(&flags.spreadsRandomly, "spread-randomly", false, "the same as --routing client")
+	command.MarkFlagsMutuallyExclusive("routing", "spread-randomly")
 	set.IntVar(&options.MaxConnections, "connections", bench.DefaultMaxConnections, "most connections for each node and class of operation")
 	set.BoolVar(&options.IsUnpipelined, "unpipelined", false, "give each request a connection to itself, as a client's pool does; ignores --connections")
 	set.DurationVar(&options.BatchInterval, "batch-interval", 0, "least time between two sends of a site (default: 100us to 1ms, by rate)")
@@ -129,6 +132,9 @@ func runBench(command *cobra.Command, flags benchFlags, options bench.Options) (
 	}
 	if options.Cluster, err = clusterfile.Load(flags.clusterPath); err != nil {
 		return err
+	}
+	if flags.spreadsRandomly {
+		options.Routing = bench.RoutingClient
 	}
 	options.Progress = command.ErrOrStderr()
 	options.ApplyFault = func(ctx context.Context, action string, arguments []string) error {

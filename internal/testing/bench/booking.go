@@ -111,7 +111,7 @@ func (b *bookingClient) queueOperation(operation workload.Operation) {
 	}
 	b.prepareCart(call, operation)
 	key, command := b.encoder.encodeCall(call, &next)
-	if !b.origin.queueRequest(b.chooseNode(b.origin, key, b.random), &next, command) {
+	if !b.origin.queueRequest(b.chooseRoute(b.origin, key, &next, b.random.IntN), &next, command) {
 		b.failRequest(&next, failureNotSent)
 	}
 }

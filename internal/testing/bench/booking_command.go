@@ -189,7 +189,7 @@ func (e *bookingEncoder) encodeCall(c *bookingCall, next *request) (key, encoded
 		e.addArguments(e.formatText("GET"), e.formatKey(c.sale.keyPrefix, counterKeys[c.Kind]))
 	}
 	e.command = slices.Insert(e.command, 0, e.storeArgument(resp.AppendArrayHeader(e.arena, e.argumentCount))...)
-	next.Kind, next.caller, next.argumentBytes = c.Kind, c, e.argumentBytes
+	next.Kind, next.caller, next.argumentBytes, next.isCart = c.Kind, c, e.argumentBytes, len(c.otherHolds) > 0 && !c.isResolving
 	return key, e.command
 }
 

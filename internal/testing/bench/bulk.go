@@ -121,7 +121,7 @@ func (w *bulkWorker) executeAtSites(ctx context.Context, slot uint16, requiredCo
 
 // executeAtSite makes one attempt, at the owner of slot unless another node failed less recently.
 func (w *bulkWorker) executeAtSite(ctx context.Context, origin *site, slot uint16, skipsFailedNodes bool, attempt func(*site, *client) error) bool {
-	target := origin.nodes[origin.slotOwners[slot]]
+	target := origin.nodes[origin.owners.masters[slot]]
 	for _, candidate := range origin.nodes {
 		if w.getFailureTime(candidate).Before(w.getFailureTime(target)) {
 			target = candidate

@@ -116,7 +116,7 @@ func (c *connection) dialNode(ctx context.Context) loadSocket {
 	c.node.dialSemaphore <- struct{}{}
 	defer func() { <-c.node.dialSemaphore }()
 	for {
-		dialed, err := c.run.dialLoadSocket(ctx, c.node.address)
+		dialed, err := c.run.dialLoadSocket(ctx, c.node)
 		c.node.isDown.Store(err != nil)
 		if err == nil || timer.SleepFor(ctx, redialInterval) != nil {
 			return dialed

@@ -63,7 +63,7 @@ func (r *run) newOperationQueue(origin *site) func(workload.Operation) {
 		next.Site = origin.index
 		key, command := encoder.encodeCommand(&next.Record)
 		next.argumentBytes = encoder.argumentBytes
-		if !origin.queueRequest(r.chooseNode(origin, key, random), &next, command) {
+		if !origin.queueRequest(r.chooseRoute(origin, key, &next, random.IntN), &next, command) {
 			r.failRequest(&next, failureNotSent)
 		}
 	}

@@ -17,7 +17,7 @@ const (
 
 // nodeCounters holds the metrics that the report uses.
 type nodeCounters struct {
-	cpuSeconds, firstWriteCount, retriedWriteCount, sentBytes float64
+	cpuSeconds, firstWriteCount, retriedWriteCount, sentBytes, forwardedCount float64
 }
 
 // addCounters adds other, multiplied by factor.
@@ -26,6 +26,7 @@ func (c *nodeCounters) addCounters(other nodeCounters, factor float64) {
 	c.firstWriteCount += factor * other.firstWriteCount
 	c.retriedWriteCount += factor * other.retriedWriteCount
 	c.sentBytes += factor * other.sentBytes
+	c.forwardedCount += factor * other.forwardedCount
 }
 
 // nodeScrape is one reading of a node's metrics.
@@ -117,6 +118,7 @@ func scrapeNode(ctx context.Context, client admin.Client) (*nodeScrape, error) {
 			firstWriteCount:   metrics[`onetrip_writes_total{attempts="first"}`],
 			retriedWriteCount: metrics[`onetrip_writes_total{attempts="retried"}`],
 			sentBytes:         metrics["onetrip_replication_sent_bytes_total"],
+			forwardedCount:    metrics[`onetrip_forwarded_operations_total{destination="own_site"}`] + metrics[`onetrip_forwarded_operations_total{destination="other_site"}`],
 		},
 		startTime:     metrics["process_start_time_seconds"],
 		residentBytes: metrics["process_resident_memory_bytes"],

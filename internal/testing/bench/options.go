@@ -46,8 +46,7 @@ type Options struct {
 	ShouldPreload bool
 	// ReusedPrefix is the key prefix of an earlier run, or empty for new keys.
 	ReusedPrefix string
-	// ShouldSpreadRandomly sends each command to any node of its site, not to the owner of its slot.
-	ShouldSpreadRandomly bool
+	Routing      Routing
 	// ShouldFollowReadiness sends no command to a node whose /readyz fails, as a load balancer does.
 	ShouldFollowReadiness bool
 	// MaxConnections bounds the connections for each node and class of operation.
@@ -91,6 +90,8 @@ func (o *Options) validateSettings() error {
 		return fmt.Errorf("the cluster has the sites %v, but the workload has %v; pass the cluster's topology file with --topology", clusterSites, workloadSites)
 	case o.Warmup < 0 || o.Warmup >= load.GetDuration():
 		return fmt.Errorf("warmup is %v, expected at least 0 and less than the duration of %v", o.Warmup, load.GetDuration())
+	case !slices.Contains([]Routing{"", RoutingTopology, RoutingClient, RoutingDirect}, o.Routing):
+		return fmt.Errorf("routing is %q, expected %s, %s or %s", o.Routing, RoutingTopology, RoutingClient, RoutingDirect)
 	case o.MaxConnections < 1:
 		return fmt.Errorf("connections is %d, expected at least 1", o.MaxConnections)
 	case o.HistoryLimit < 1:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,7 +48,7 @@ func (p *pool) chooseConnection() *connection {
 }
 
 // computePoolSize returns twice the number of requests that a pool has in flight, within the limits.
-func (r *run) computePoolSize(origin *site, class workload.Class) int {
+func (r *run) computePoolSize(origin *site, endpoint *node, class workload.Class) int {
 	classCount, rate := workload.ClassStaleRead, 0.0
 	if r.booking != nil {
 		classCount, rate = classFollowUp+1, max(followUpShare*r.Workload.WritesPerSecond/float64(len(r.sites)), 1)
@@ -55,10 +56,16 @@ func (r *run) computePoolSize(origin *site, class workload.Class) int {
 	if class != classFollowUp {
 		rate = r.getPeakRate(origin, class)
 	}
+	if origin.shardEndpoints != nil && slices.Contains(origin.nodes, endpoint) { // It gets only carts.
+		if r.booking == nil || class != workload.KindHold.GetClass() && class != classFollowUp {
+			return 0
+		}
+		rate *= r.Workload.Booking.CartShare
+	}
 	if rate == 0 {
 		return 0
 	}
-	if class == workload.ClassColdRead || class == workload.ClassColdWrite {
+	if shown := origin.shown.Load(); (class == workload.ClassColdRead || class == workload.ClassColdWrite) && (shown == nil || !shown.hasOneMaster) {
 		rate /= float64(len(origin.nodes)) // whereas one node may own all of the hot load
 	}
 	_, peakFactor := r.Workload.GetLoadFactors()
@@ -93,13 +100,16 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	connectionCount := 0
 	for _, origin := range r.loadSites {
 		origin.isUnpipelined = r.IsUnpipelined
-		for _, member := range origin.nodes {
+		if origin.shown.Load() != nil {
+			group.Go(func() { r.followTopology(ctx, origin) })
+		}
+		for _, member := range origin.listEndpoints() {
 			if r.ShouldFollowReadiness {
 				group.Go(func() { r.followReadiness(ctx, member) })
 			}
 			for class := range classFollowUp + 1 {
 				owner := &member.pools[class]
-				for range r.computePoolSize(origin, class) {
+				for range r.computePoolSize(origin, member, class) {
 					created := &connection{run: r, site: origin, node: member, pool: owner, wakeups: make(chan struct{}, 1)}
 					owner.connections = append(owner.connections, created)
 					group.Go(func() { created.maintainSocket(ctx) })
@@ -133,7 +143,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 func (r *run) listConnections() iter.Seq[*connection] {
 	return func(yield func(*connection) bool) {
 		for _, origin := range r.sites {
-			for _, member := range origin.nodes {
+			for _, member := range origin.listEndpoints() {
 				for class := range member.pools {
 					for _, current := range member.pools[class].connections {
 						if !yield(current) {

@@ -18,12 +18,13 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/history"
 )
 
-const recordVersion = 4
+const recordVersion = 5
 
 // siteRecord is what one generator measured. Its file is its encoding in gzip, which has a checksum.
 type siteRecord struct {
 	parameters  []byte // runParameters in JSON
 	siteName    string
+	routing     string
 	setupMargin time.Duration
 	statistics  *siteStatistics
 	metrics     metricsSummary
@@ -41,7 +42,7 @@ func (r *run) writeRecord(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	record := siteRecord{parameters, r.Site, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil, nil}
+	record := siteRecord{parameters, r.Site, r.loadSites[0].routing, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil, nil}
 	if r.booking != nil {
 		record.booking = &r.booking.results.bookingRecord
 	}
@@ -84,7 +85,7 @@ func (r *run) addRecord(record *siteRecord) error {
 		len(record.statistics.latencies) != len(r.getCategoryNames()) || (record.booking == nil) != (r.booking == nil) {
 		return fmt.Errorf("site %q or its timeline of %d s does not fit the record's workload", record.siteName, len(record.statistics.timeline))
 	}
-	r.sites[index].statistics = record.statistics
+	r.sites[index].statistics, r.sites[index].routing = record.statistics, record.routing
 	if r.booking != nil {
 		r.booking.results.addRecord(record.booking)
 	}
@@ -109,10 +110,12 @@ func serializeRecord(c *codec.Coder, record *siteRecord) {
 	codec.Version(c, "benchmark record", recordVersion)
 	codec.Bytes(c, &record.parameters)
 	codec.String(c, &record.siteName)
+	codec.String(c, &record.routing)
 	history.SerializeIntegers(c, &record.setupMargin)
 	serializeStatistics(c, record.statistics)
 	metrics := &record.metrics
-	serializeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
+	serializeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes,
+		&metrics.increase.forwardedCount, &metrics.residentBytes)
 	history.SerializeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
 	codec.Slice(c, &record.faults, func(c *codec.Coder, fault *FaultReport) {
 		serializeFloats(c, &fault.AtSeconds)

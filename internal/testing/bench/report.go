@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/testing/history"
@@ -12,6 +13,7 @@ import (
 // Report is the result of a run. docs/benchmark.md describes its fields.
 type Report struct {
 	Workload        string            `json:"workload"`
+	Routing         string            `json:"routing"`
 	KeyPrefix       string            `json:"key_prefix"`
 	Seed            uint64            `json:"seed"`
 	DurationSeconds float64           `json:"duration_s"`
@@ -88,6 +90,7 @@ type ClusterReport struct {
 	CPUSeconds                  float64 `json:"cpu_s"`
 	CPUSecondsPerThousandWrites float64 `json:"cpu_s_per_1000_writes"`
 	MaxResidentBytes            float64 `json:"max_resident_bytes"`
+	ForwardedCount              float64 `json:"forwarded_operations"`
 	// WideAreaRatio is the bytes sent between sites, in units of one copy of the writes' arguments for each other site.
 	WideAreaRatio float64 `json:"wide_area_ratio"`
 }
@@ -127,6 +130,7 @@ type Coverage struct {
 func (r *run) buildReport(checks *CheckReport) *Report {
 	report := &Report{
 		Workload:        r.Workload.Name,
+		Routing:         strings.Join(r.listRoutings(), "; "),
 		KeyPrefix:       r.dataset.registerPrefix,
 		Seed:            r.Seed,
 		DurationSeconds: r.Workload.DurationSeconds,
@@ -167,6 +171,7 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 			CPUSeconds:                  counters.cpuSeconds,
 			CPUSecondsPerThousandWrites: computeRatio(1000*counters.cpuSeconds, float64(writeCount)),
 			MaxResidentBytes:            r.metrics.residentBytes,
+			ForwardedCount:              counters.forwardedCount,
 			WideAreaRatio:               computeRatio(counters.sentBytes, float64(argumentBytes)*float64(len(r.sites)-1)),
 		}
 	}

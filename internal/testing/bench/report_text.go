@@ -118,6 +118,7 @@ func (r *Report) writeTimeline(table *tabwriter.Writer) {
 func (r *Report) writeSummary(text *strings.Builder) {
 	overall, lateness := r.Overall, r.Overall.LatenessMilliseconds
 	fmt.Fprintf(text, "\nanswered        %.0f writes/s (%.1f%% changed their key), %.0f reads/s\n", overall.WritesPerSecond, 100*overall.AppliedWriteShare, overall.ReadsPerSecond)
+	fmt.Fprintf(text, "routing         %s\n", r.Routing)
 	if first := r.OneRoundTrip.FirstProposalShare; first != nil {
 		fmt.Fprintf(text, "one round trip  %.2f%% of writes (%.2f%% under %v floors, %.2f%% on the first proposal)\n",
 			100*r.OneRoundTrip.Share, 100*overall.FastWriteShare, oneRoundTripFloors, 100**first)
@@ -127,6 +128,7 @@ func (r *Report) writeSummary(text *strings.Builder) {
 	if r.Cluster != nil {
 		fmt.Fprintf(text, "cluster CPU     %.3f s per 1,000 writes, reads included (%.1f s on %d of %d nodes); largest node %.0f MiB\n",
 			r.Cluster.CPUSecondsPerThousandWrites, r.Cluster.CPUSeconds, r.Cluster.MeasuredNodeCount, r.Cluster.NodeCount, r.Cluster.MaxResidentBytes/(1<<20))
+		fmt.Fprintf(text, "forwarded       %.0f operations to another node\n", r.Cluster.ForwardedCount)
 		fmt.Fprintf(text, "wide-area bytes %.2f times one copy of the writes' arguments for each other site\n", r.Cluster.WideAreaRatio)
 	} else {
 		fmt.Fprint(text, "cluster CPU     not measured: no node served /metrics\n")

@@ -18,6 +18,7 @@ type request struct {
 	due           time.Duration // from the start of the load
 	argumentBytes int           // the command name included
 	caller        caller        // nil for a plain command
+	isCart        bool
 }
 
 // caller decodes and records the result of a request itself. reply is valid only during the call. It is

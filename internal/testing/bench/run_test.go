@@ -106,7 +106,7 @@ func TestRunsRepeatOnOneCluster(t *testing.T) {
 	if second := runWithVerdict(t, options, history.VerdictPassed); second.KeyPrefix != first.KeyPrefix {
 		t.Errorf("got the prefix %s, expected %s", second.KeyPrefix, first.KeyPrefix)
 	}
-	options.ReusedPrefix, options.ShouldSpreadRandomly = "", true
+	options.ReusedPrefix, options.Routing = "", RoutingClient
 	if third := runWithVerdict(t, options, history.VerdictPassed); third.KeyPrefix == first.KeyPrefix || cluster.misroutedCount == 0 {
 		t.Errorf("got the prefix %s again, or %d reads away from their owner", third.KeyPrefix, cluster.misroutedCount)
 	}

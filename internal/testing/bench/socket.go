@@ -47,10 +47,16 @@ type polledClient struct {
 }
 
 // dialLoadSocket is dialClient for a connection.
-func (r *run) dialLoadSocket(ctx context.Context, address string) (loadSocket, error) {
-	dialed, err := r.dialClient(ctx, address)
+func (r *run) dialLoadSocket(ctx context.Context, endpoint *node) (loadSocket, error) {
+	dialed, err := r.dialClient(ctx, endpoint.address)
 	if err != nil {
 		return nil, err
+	}
+	if endpoint.address == endpoint.shardAddress {
+		if err := dialed.startPipelining(); err != nil {
+			dialed.closeSocket()
+			return nil, err
+		}
 	}
 	if _, isPlainTCP := dialed.socket.(*net.TCPConn); !isPlainTCP {
 		return dialed, nil
