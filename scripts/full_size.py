@@ -34,8 +34,6 @@ import hosts
 SCRIPTS = hosts.ROOT / "scripts"
 BENCHMARK = [os.environ.get("ONETRIP_GENERATOR", hosts.ONETRIP), "bench"]
 SEED = 7
-# Between the last generator's arrival at a barrier and the start of the load, the generators connect and open their sales.
-SETUP_S = 8
 BARRIER_TIMEOUT_S = 900
 DEFAULT_CASES = ["light 40 10 --scale 0.05 --cart-share 0.1", "full 300 130 --cart-share 0.1", "double 60 20 --scale 2 --cart-share 0.1"]
 
@@ -130,7 +128,7 @@ def generate_site_load(arguments: argparse.Namespace, site: str, cases: list[Cas
         prefix_path.write_bytes(subprocess.run([*command, "--preload-only", f"--seed={SEED}"], check=True, stdout=subprocess.PIPE).stdout)
         (arguments.results / f"{site}.preload").write_text(json.dumps({"start_s": start_time, "end_s": time.time()}))
     for case in cases:
-        start_time = round(wait_for_generators(address, f"barrier:{case.name}", site, site_count)) + SETUP_S
+        start_time = round(wait_for_generators(address, f"barrier:{case.name}", site, site_count)) + arguments.setup_s
         path = arguments.results / f"{case.name}.{site}"
         period = {"start_s": start_time + case.warmup_s, "end_s": start_time + case.duration_s, "flags": case.flags}
         pathlib.Path(f"{path}.case").write_text(json.dumps(period))
@@ -180,7 +178,7 @@ def run_all_hosts(arguments: argparse.Namespace) -> None:
 
     try:
         is_complete = run_step("start", f"--base-port={arguments.base_port}", f"--cache-mib={arguments.cache_mib}", *(f"--setting={line}" for line in arguments.setting)) \
-            and run_step("load", f"--workload={arguments.workload}", f"--keys={arguments.keys}", *cases)
+            and run_step("load", f"--workload={arguments.workload}", f"--keys={arguments.keys}", f"--setup-s={arguments.setup_s}", *cases)
     finally:
         run_step("stop")
     for host in host_names:
@@ -222,6 +220,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in run, load:
         command.add_argument("--workload", type=resolve_path, default=hosts.ROOT / "workloads" / "booking.json", help="a booking workload with the sites of HOSTS_FILE")
         command.add_argument("--keys", type=int, default=60_000_000, help="order records to preload")
+        command.add_argument("--setup-s", type=int, default=15, help="time before each case in which the generators connect and open their sales")
         command.add_argument("--case", action="append", default=[],
                              help=f"'NAME SECONDS WARMUP_SECONDS [FLAGS OF onetrip bench]', with a NAME that is new to the cluster; without any, {DEFAULT_CASES}")
     return parser.parse_args()

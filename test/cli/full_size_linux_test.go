@@ -38,7 +38,7 @@ func TestFullSizeScriptPrintsEveryPhase(t *testing.T) {
 
 	command := exec.Command("../../scripts/full_size.py", "run", hostsPath, filepath.Join(directory, "cluster"), filepath.Join(directory, "results"),
 		`--remote-shell=sh -c 'eval "$1"'`, fmt.Sprint("--base-port=", clustertest.ReservePorts(t, 4)), "--cache-mib=64",
-		"--workload="+workloadPath, "--keys=2000", "--case=small 6 1 --scale 0.001")
+		"--workload="+workloadPath, "--keys=2000", "--setup-s=8", "--case=small 6 1 --scale 0.001")
 	command.Env = append(os.Environ(), "ONETRIP="+clustertest.BuildExecutable(t))
 	output, err := command.CombinedOutput()
 	if err != nil || strings.Contains(string(output), "not measured") || !regexp.MustCompile(`(?s)\| Checks \| passed \|.*\| Commit \| \d+\.\d; `).Match(output) {
