@@ -53,7 +53,7 @@ The preload in seconds, for half of the generators, 90% and the last: 65; 77; 77
 What it shows:
 
 - **Through client addresses, a write waits 103 ms behind earlier replies,** of the 180 ms by which it exceeds the light load. Forwarding itself takes 14 ms. The earlier replies wait in another partition's admission queue, whose slowest 1% take over 640 ms. So a long queue before one partition delays all of them.
-- **A node saturates with a third of its machine idle.** In the third case `tokyo-2` was 721 ms behind, with 2% stolen and 27% idle. Its threads ran for 1.8 s a second, and waited in the kernel's run queue for another 2.0. `canada-2`, which kept up with 44% idle, waited for 0.5. I did not find out why threads wait beside idle processors.
+- **A node saturates with a third of its machine idle.** In the third case `tokyo-2` was 721 ms behind, with 2% stolen and 27% idle. Its threads ran for 1.8 s a second, and waited in the kernel's run queue for another 2.0. `canada-2`, which kept up with 44% idle, waited for 0.5. See [the follow-up](../design/run-queue-waits.md).
 - **The same work costs 24 to 56 µs** on the machines of one partition, all with under 5% stolen (second case, 34,000 executions a second; the 24 had no clients). The coordinator was on the slowest machine, and stayed there.
 - **A slow machine does not catch up.** `mumbai-1` lost about a third of its time, fell behind in the preload, and needed 188 s for a snapshot. With carts, three more replicas were 14 to 27 s behind.
 - **With carts every replica lags by over 550 ms,** also on idle machines. The wait for order is 131 ms, and routing 137 ms, since a site that lacks one participant sends the whole cart elsewhere.
