@@ -42,7 +42,7 @@ var clientMutations = []mutation{
 		"strings.HasPrefix(c.identity.name, ioredisTopologyConnectionName)", `strings.HasPrefix(c.identity.name, "absent")`,
 		"frontend/server.TestOnlyClientWithoutHandshakeIsShownSeveralMasters"},
 	{"clients: the master of ioredis without its library name depends on its source address", "getMasterSeed",
-		" || c.isIoredisTopologyConnection() && restrictsSlotOwners()", "",
+		" || c.isIoredisTopologyConnection()", "",
 		"frontend/server.TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress"},
 	{"clients: a client with several masters runs a transaction on several slots", "checkSlots",
 		"slots = &c.transaction.slots", "slots = &slotSet{}",

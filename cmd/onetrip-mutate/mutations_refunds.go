@@ -81,7 +81,7 @@ var refundMutations = []mutation{
 		"Value: value, Tombstone: e.Tombstone,", "Value: value,",
 		"command.TestRefundDoesNotOutliveItsCounter"},
 	{"rule T10: a backup keeps a refund that a tombstone drops", "ApplyTombstones",
-		"return deadline <= counter.Tombstone || version.GetActive() >= 2 && isEndedAfter(&counter, lowestDeadline)", "return version.GetActive() == 0 && counter.HasValue",
+		"return deadline <= counter.Tombstone || isEndedAfter(&counter, lowestDeadline)", "return deadline < 0 && counter.HasValue",
 		"command.TestResultOfExpiryIsIndependentOfTheOrderOfRemovals"},
 	{"rule T10: an unbound refund recreates a counter that may have ended later", "isEndedAfter",
 		"counter.Tombstone >= max(lowestDeadline, 1)", "lowestDeadline < 0",

@@ -54,7 +54,7 @@ func TestBackupRowHasUnixTimeOfAbsoluteDeadline(t *testing.T) {
 }
 
 func TestFirstClusterVersionMarksNoAbsoluteDeadline(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	d := newDatabase(t)
 	d.version = 8
 	d.runScript("SET a 1 EXAT 2000000100")

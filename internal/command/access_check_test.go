@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -63,7 +64,7 @@ func TestAccessCheckFindsEachMissingDeclaration(t *testing.T) {
 		operations[line] = compileLine(t, line)
 	}
 	for name, operation := range operations {
-		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 		executeWithKeys := func(declared []order.KeyHash) error {
 			_, _, err := command.Execute(d.state.Clone(), order.Position{Epoch: 100}, declared, payload, true)
 			return err

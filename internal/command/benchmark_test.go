@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -43,7 +44,7 @@ func BenchmarkExecute(b *testing.B) {
 	for _, test := range benchmarkCases {
 		operation := compileLine(b, test.line)
 		if operation.Kind == command.KindWrite {
-			operation.Payload, _ = command.AddTimeBounds(database.getInterval(), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, database.getInterval(), operation.Payload)
 		}
 		for _, mode := range []string{"reply", "noreply"} {
 			if operation.Kind != command.KindWrite && mode == "noreply" {
@@ -55,7 +56,7 @@ func BenchmarkExecute(b *testing.B) {
 					if operation.Kind == command.KindWrite {
 						_, _, _ = command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, mode == "reply")
 					} else {
-						command.Read(state, order.NewInstant(startTime), operation.Payload)
+						command.Read(state, formats.MaxCluster, order.NewInstant(startTime), operation.Payload)
 					}
 				}
 				b.ReportMetric(float64(len(operation.Payload)), "payload-B")

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -19,14 +18,14 @@ func TestScriptsPublishOnlyOnPermittedChannels(t *testing.T) {
 }
 
 func TestScriptsOfClusterVersionOnePublishOnAnyChannel(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	runScriptsAsUsers(t, map[string]string{"publish": publishingScript + ":0", "spublish": shardPublishingScript + ":0", "check": channelCheckScript + ":1"})
 }
 
 // 05be01f4 gives these results, and a replica's decoded permissions have no prefixIndex.
 func TestScriptsCheckNoSubscription(t *testing.T) {
 	for _, clusterVersion := range []formats.Cluster{1, 2} {
-		testutil.SetClusterVersion(t, clusterVersion)
+		setClusterVersion(t, clusterVersion)
 		runScriptsAsUsers(t, map[string]string{
 			"pattern":      "a=a*: EVAL return(redis.acl_check_cmd('PSUBSCRIBE','a*')) 0 => :1",
 			"notification": "a=a*: EVAL return(redis.acl_check_cmd('SUBSCRIBE','__keyspace@0__:b')) 0 => :1",

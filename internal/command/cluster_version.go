@@ -5,17 +5,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // GetClusterVersion returns the cluster version whose commands, rules and row formats apply. That of a proposal is in
 // its payload, so that every replica and every replay has the same.
-func (x *executor) GetClusterVersion() formats.Cluster {
-	if x.isReading {
-		return version.GetActive()
-	}
-	return x.rules.clusterVersion
-}
+func (x *executor) GetClusterVersion() formats.Cluster { return x.rules.clusterVersion }
 
 // lookupCommand is Lookup for a command that another one calls.
 func (x *executor) lookupCommand(name []byte) *registry.Spec {

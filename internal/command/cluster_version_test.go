@@ -1,12 +1,13 @@
 package command_test
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -20,13 +21,23 @@ func newVersionedSpec(name string, minClusterVersion formats.Cluster) *registry.
 	}
 }
 
+func TestCommandNeedsAPayloadVersion(t *testing.T) {
+	testutil.RequireError(t, command.RegisterCommand(t, newVersionedSpec("later", formats.MaxCluster+1)), "needs a new version of formats.Payload")
+}
+
 func TestCommandOfLaterClusterVersionIsUnknown(t *testing.T) {
-	spec := newVersionedSpec("later", formats.MaxCluster+1)
-	testutil.RequireError(t, command.RegisterCommand(t, spec), "needs a new version of formats.Payload")
-	_, err := command.Compile([][]byte{[]byte("LATER"), []byte("a")}, command.Options{})
-	if testutil.RequireError(t, err, "unknown command 'LATER'"); slices.Contains(command.ListSpecs(), spec) {
-		t.Error("ListSpecs has a command of a later cluster version")
+	testutil.RequireNoError(t, command.RegisterCommand(t, newVersionedSpec("later", formats.MaxCluster)))
+	for _, line := range []string{"LATER a", "ONCE t LATER a"} {
+		compile := func(clusterVersion *version.Active) error {
+			_, err := command.Compile(commandtest.SplitArguments(line), command.Options{ClusterVersion: clusterVersion})
+			return err
+		}
+		testutil.RequireNoError(t, compile(version.NewActive(formats.MaxCluster)))
+		testutil.RequireError(t, compile(version.NewActive(formats.MinCluster)), "unknown command 'LATER'")
+		testutil.RequireError(t, compile(new(version.Active)), "NOQUORUM this node has not confirmed")
 	}
+	_, err := command.Compile(commandtest.SplitArguments("NOSUCH a"), command.Options{ClusterVersion: new(version.Active)})
+	testutil.RequireError(t, err, "ERR unknown command")
 }
 
 func TestPayloadVersionSelectsCalledCommands(t *testing.T) {

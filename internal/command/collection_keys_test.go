@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -178,8 +179,8 @@ func TestMissingPageStopsTheReplica(t *testing.T) {
 	before := d.state.Clone()
 	for _, line := range []string{"SISMEMBER {e}a 1", "ONCE t SADD {e}a 1", "MULTI SET {e}b 1; SREM {e}a 1", "EVAL redis.pcall('sadd',KEYS[1],1) 1 {e}a"} {
 		operation := compileLine(t, line)
-		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
-		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); ok {
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
+		if reply, ok := command.Read(d.state, formats.MaxCluster, d.getInterval(), operation.Payload); ok {
 			t.Errorf("%s: Read replied %q", line, reply)
 		}
 		if reply, _, err := command.Execute(d.state, order.Position{}, operation.Keys, payload, true); !errors.Is(err, command.ErrCorruptCollection) {

@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func (d *database) listRows() (rows []rowformat.Row) {
@@ -105,13 +104,5 @@ func TestImportAdoptsOnlyPagesThatAreAllStaged(t *testing.T) {
 			}
 			d.runPagedScript("EXISTS a => :0")
 		})
-	}
-}
-
-func TestStagedPagesAreKeptUnderClusterVersion1(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
-	d, _ := stagePages(t)
-	if d.runScript("advance 2s"); len(d.collectPageSweeps()) > 0 {
-		t.Error("the sweep proposes to free staged pages")
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -112,9 +111,8 @@ func (s *GarbageSearch) CollectSteps(rows RowReader, index rowformat.RowScanner,
 	return operations, finishedKeys
 }
 
-// isSweepDue is false for staged pages under cluster version 1, where no hasStagedPages precedes their adoption.
 func isSweepDue(garbage rowformat.Garbage, now order.Timestamp) bool {
-	return garbage.StagingDeadline <= order.ConvertTimestamp(now) && (garbage.StagedPageCount == 0 || version.GetActive() >= 2)
+	return garbage.StagingDeadline <= order.ConvertTimestamp(now)
 }
 
 // estimateSweep returns the page count of the collection of a garbage row, and about the steps that would free all of them.

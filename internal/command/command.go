@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // Limits on requests and replies. Exceeding one is an error that names it.
@@ -129,6 +130,8 @@ type Options struct {
 	Scripts *ScriptCache
 	// Permissions is nil for a user without key patterns. The caller must check each command with it before the compilation.
 	Permissions *KeyPermissions
+	// ClusterVersion is the node's, and selects the commands and options. Nil selects the latest.
+	ClusterVersion *version.Active
 }
 
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.

@@ -12,7 +12,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -25,7 +24,7 @@ func (o Options) getRetention() order.Milliseconds {
 //
 // Reads compile for keys of any slots; the caller splits them by partition first.
 func Compile(arguments [][]byte, options Options) (Operation, error) {
-	spec, err := FindSpec(arguments)
+	spec, err := options.FindSpec(arguments)
 	if err != nil {
 		return Operation{}, err
 	}
@@ -140,7 +139,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 		var err error
 		if token, err = spec.ParseToken(spec, arguments); token.Command != nil {
 			arguments = token.Command
-			spec, err = findOnceTarget(arguments)
+			spec, err = findOnceTarget(arguments, options)
 		}
 		if err != nil {
 			return Operation{}, err
@@ -153,11 +152,8 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 	if useChannelAsKey(&parsed); !hasToken && isScriptCommand(spec) {
 		token, hasToken = findScriptToken(parsed.Invocation.Arguments, options)
 	}
-	if hasToken {
-		if err = options.Permissions.checkTokenRulesKnown(); err == nil && parsed.Opcode == registry.OpcodeResolve {
-			err = options.Permissions.checkResolvedToken(token.Name)
-		}
-		if err != nil {
+	if hasToken && parsed.Opcode == registry.OpcodeResolve {
+		if err := options.Permissions.checkResolvedToken(token.Name); err != nil {
 			return Operation{}, err
 		}
 	}
@@ -187,12 +183,7 @@ func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Ope
 // getKeyLimit returns the maximum number of the program's distinct keys, and the error for more.
 func (p *program) getKeyLimit() (keyCount int, err error) {
 	if p.isTransaction && !p.added.hasScript {
-		if !version.IsActiveKnown() {
-			return MaxWriteKeys, errUnknownClusterVersion
-		}
-		if version.GetActive() >= 2 {
-			return MaxTransactionKeys, errNamedKeyCount
-		}
+		return MaxTransactionKeys, errNamedKeyCount
 	}
 	return MaxWriteKeys, errWriteKeyCount
 }
@@ -232,8 +223,8 @@ func (p *program) setToken(slot uint16, token []byte, retention order.Millisecon
 }
 
 // findOnceTarget returns the Spec of the write that follows ONCE and its token.
-func findOnceTarget(arguments [][]byte) (*registry.Spec, error) {
-	spec, err := FindSpec(arguments)
+func findOnceTarget(arguments [][]byte, options Options) (*registry.Spec, error) {
+	spec, err := options.FindSpec(arguments)
 	if err == nil && (spec.Class != registry.ClassWrite || spec.ParseToken != nil) {
 		err = fmt.Errorf("ERR ONCE needs a write command, not '%s'", spec.Name)
 	}

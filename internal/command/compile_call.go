@@ -108,7 +108,7 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 		return nil, errEmptyCall
 	}
 	for commandIndex := 0; len(body) > 0; commandIndex++ {
-		spec, arguments, err := parseCallCommand(keys, body)
+		spec, arguments, err := parseCallCommand(keys, body, t.options)
 		if body = body[1+len(arguments):]; err == nil {
 			err = t.options.Permissions.CheckCommand(spec, arguments)
 		}
@@ -132,14 +132,14 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 }
 
 // parseCallCommand returns the command that starts body, with keys in place of their indexes.
-func parseCallCommand(keys, body [][]byte) (*registry.Spec, [][]byte, error) {
+func parseCallCommand(keys, body [][]byte, options Options) (*registry.Spec, [][]byte, error) {
 	argumentCount, isValid := parseOrdinal(body[0], len(body)-1)
 	if !isValid {
 		return nil, nil, fmt.Errorf("ERR argument_count '%s' is not an integer from 1 to %d, the number of arguments after it",
 			registry.QuoteText(body[0], registry.MaxQuotedBytes), len(body)-1)
 	}
 	arguments := body[1 : 1+argumentCount]
-	spec, err := FindSpec(arguments)
+	spec, err := options.FindSpec(arguments)
 	switch {
 	case err != nil:
 		return nil, nil, err

@@ -123,9 +123,6 @@ func CheckQueued(arguments [][]byte) error {
 func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	defer t.returnToPool()
 	compiled := &t.program
-	if err := t.options.Permissions.checkTokenRulesKnown(); err != nil && compiled.tokenKey != nil {
-		return Operation{}, err
-	}
 	compiled.setPermissions(t.options.Permissions, compiled.added.hasScript)
 	for _, watch := range watches {
 		header, marker, _ := bytes.Cut(watch.Reply, []byte(registry.LineEnd))

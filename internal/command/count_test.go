@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 type scanCountingState struct {
@@ -39,7 +40,7 @@ func TestPartialKeyCountScansOnlyTheSmallerPart(t *testing.T) {
 	}
 	for index, expected := range []int{movedCount, keyCount - movedCount} {
 		state := &scanCountingState{State: database.state}
-		reply, _ := command.Read(state, order.NewInstant(database.now), parts[index].Payload)
+		reply, _ := command.Read(state, formats.MaxCluster, order.NewInstant(database.now), parts[index].Payload)
 		if string(reply) != fmt.Sprintf(":%d\r\n", expected) || state.rowCount > maxScannedRows {
 			t.Errorf("part %d gives %q after %d rows; expected %d after at most %d", index, reply, state.rowCount, expected, maxScannedRows)
 		}

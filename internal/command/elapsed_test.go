@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -47,7 +48,7 @@ func TestOutdatedSettlementDropsNoRefund(t *testing.T) {
 func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
 	for _, version := range []byte{3} {
 		database, settlement := collectOutdatedSettlement(t, "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold")
-		payload, _ := command.AddTimeBounds(database.getInterval(), settlement.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, database.getInterval(), settlement.Payload)
 		payload[0] = version << 4
 		commandtest.ApplyPayload(database.state, order.Position{}, settlement.Keys, payload)
 		database.runScript("MGET {s}hold {s}stock => *2 nil 96")

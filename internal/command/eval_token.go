@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/script"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -77,7 +78,7 @@ func (p *tokenProbe) CallCommand(arguments [][]byte) (reply []byte, err error) {
 		return registry.EncodeError(err), nil
 	}
 	read := program{instructions: []registry.Instruction{parsed}}
-	if reply, ok := Read(emptyState{}, order.NewInstant(order.Timestamp(time.Hour)), read.encodePayload()); ok {
+	if reply, ok := Read(emptyState{}, formats.MaxCluster, order.NewInstant(order.Timestamp(time.Hour)), read.encodePayload()); ok {
 		return reply, nil
 	}
 	return nil, errProbeFinished

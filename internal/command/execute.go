@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -158,16 +159,17 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	return x.copyReply(), nil, nil
 }
 
-// Read evaluates payload at now without changing state. If ok is false, a key is past its deadline, or payload
+// Read evaluates payload at now, with the commands of the node's clusterVersion, without changing state.
+// If ok is false, a key is past its deadline, or payload
 // is a write or needs the unknown now.Latest, and it must run as a proposal. A partition read is always ok,
 // and so is a stale read unless now.IsEarliestUnconfirmed.
-func Read(state State, now order.Interval, payload []byte) (reply []byte, ok bool) {
+func Read(state State, clusterVersion formats.Cluster, now order.Interval, payload []byte) (reply []byte, ok bool) {
 	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
 	if err == nil {
 		err = x.program.validateProgram(payload)
 	}
-	x.isReading, x.failure = true, err
+	x.isReading, x.rules.clusterVersion, x.failure = true, clusterVersion, err
 	if err == nil {
 		if !x.program.isReadOnly() || x.now.latest == 0 && x.program.needsLatest() {
 			return nil, false

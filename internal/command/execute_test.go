@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -89,7 +90,7 @@ func TestReadMatchesExecute(t *testing.T) {
 			operation, err := command.Compile(random.expandTemplate(template), command.Options{})
 			testutil.RequireNoError(t, err)
 			before := database.state.Clone()
-			reply, ok := command.Read(database.state, order.NewInstant(database.now), operation.Payload)
+			reply, ok := command.Read(database.state, formats.MaxCluster, order.NewInstant(database.now), operation.Payload)
 			requireEqualStates(t, database.state, before)
 			if executed := database.proposeOperation(operation); operation.Kind != command.KindRead || ok && executed != string(reply) {
 				t.Fatalf("seed %d, %s: kind %d, Read gave %q, Execute gave %q", seed, template, operation.Kind, reply, executed)

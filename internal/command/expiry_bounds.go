@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // ExpiryBounds describes keys of a read of several partitions, to all of which rule T11 applies each one's tombstone.
@@ -17,7 +18,7 @@ const expiryBoundsType, expiryBoundsBytes = 0, 17
 func FindExpiryBounds(state State, now order.Interval, payload []byte) (bounds ExpiryBounds) {
 	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
-	if x.isReading = true; err == nil {
+	if x.isReading, x.rules.clusterVersion = true, formats.MaxCluster; err == nil {
 		for _, e := range x.fetchProgramEntries() {
 			bounds.MergeBounds(ExpiryBounds{e.Tombstone, e.Deadline})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 var fuzzLines = []string{
@@ -49,7 +50,7 @@ func FuzzExecute(f *testing.F) {
 		command.VisitStorageKeys(payload, func([]byte) {})
 		command.DryRunWrite(state, position.Timestamp, payload)
 		command.CollectExpired(state, state, position.Timestamp, 100)
-		command.Read(state, order.NewInstant(position.Timestamp), payload)
+		command.Read(state, formats.MaxCluster, order.NewInstant(position.Timestamp), payload)
 		requireEqualStates(t, state, before)
 
 		if _, undeclared, _ := command.Execute(state, position, declared, payload, true); undeclared != nil {

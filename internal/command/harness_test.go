@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -150,10 +151,20 @@ func (d *database) getInterval() order.Interval {
 	return now
 }
 
+// harnessClusterVersion selects the rules by which every database executes.
+var harnessClusterVersion = formats.MaxCluster
+
+// setClusterVersion sets harnessClusterVersion until the end of a test, which must not be parallel.
+func setClusterVersion(t testing.TB, clusterVersion formats.Cluster) {
+	previous := harnessClusterVersion
+	harnessClusterVersion = clusterVersion
+	t.Cleanup(func() { harnessClusterVersion = previous })
+}
+
 func (d *database) proposeOperation(operation command.Operation) string {
 	keys, timestamp := slices.Clone(operation.Keys), d.now
 	if !d.isLegacy { // No result may depend on the timestamp, which is therefore a day ahead.
-		operation.Payload, _ = command.AddTimeBounds(d.getInterval(), operation.Payload)
+		operation.Payload, _ = command.AddTimeBounds(harnessClusterVersion, d.getInterval(), operation.Payload)
 		timestamp = timestamp.Add(24 * time.Hour)
 		if d.hasLegacyTimeBounds {
 			operation.Payload[0] = 3 << 4
@@ -188,7 +199,7 @@ func (d *database) submitOperation(operation command.Operation, err error) strin
 		return d.executePieces(operation)
 	}
 	if operation.Kind != command.KindWrite {
-		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); string(reply) == command.ReplyLongScan {
+		if reply, ok := command.Read(d.state, harnessClusterVersion, d.getInterval(), operation.Payload); string(reply) == command.ReplyLongScan {
 			return string(command.ReadSnapshot(d.state, d.getInterval(), operation.Payload))
 		} else if ok {
 			return string(reply)
@@ -235,7 +246,7 @@ func (d *database) compileTokenBound() (operation command.Operation, isDue bool)
 		summaries = append(summaries, rowformat.DecodeTokenLifetime(value).GetSummary())
 		return true
 	})
-	return command.CompileTokenBound(summaries, d.now)
+	return command.CompileTokenBound(harnessClusterVersion, summaries, d.now)
 }
 
 func splitTransaction(text string) (commands [][][]byte) {

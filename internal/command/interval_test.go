@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 const unknownTimeReply = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix
@@ -277,7 +277,7 @@ func expireUnsettledHold(t *testing.T, sweepDelay time.Duration) string {
 }
 
 func TestUnsettledHoldDoesNotRecreateALaterCounterUnderClusterVersion1(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	TestUnsettledHoldDoesNotRecreateALaterCounter(t)
 }
 
@@ -372,7 +372,7 @@ func TestReadAtAClosedIntervalReportsTheSettledDeadline(t *testing.T) {
 	database.runScript("below 2h \n SET hold ann EX 30 \n advance 10s \n below 0s")
 	now := database.getInterval()
 	now.BoundTime = func(order.Uptime) order.Timestamp { return startTime }
-	if reply, _ := command.Read(database.state, now, compileLine(t, "PTTL hold").Payload); string(reply) != ":20000\r\n" {
+	if reply, _ := command.Read(database.state, formats.MaxCluster, now, compileLine(t, "PTTL hold").Payload); string(reply) != ":20000\r\n" {
 		t.Errorf("PTTL is %q; expected 20000", reply)
 	}
 }
@@ -396,10 +396,10 @@ func TestOnlyCommandsThatNeedTheUpperEndWaitForIt(t *testing.T) {
 		"SET a 1 EX 5": false, "MULTI INCR a; EXPIRE a 5": false, "ONCE t INCR a": false, "RESOLVE a t 1": false, "PTTL a": false,
 	} {
 		operation := compileLine(t, line)
-		if _, ok := command.AddTimeBounds(now, operation.Payload); ok != expected {
+		if _, ok := command.AddTimeBounds(formats.MaxCluster, now, operation.Payload); ok != expected {
 			t.Errorf("%s: StampPayload returned %t; expected %t", line, ok, expected)
 		}
-		if _, ok := command.Read(newDatabase(t).state, now, operation.Payload); operation.Kind == command.KindRead && ok != expected {
+		if _, ok := command.Read(newDatabase(t).state, formats.MaxCluster, now, operation.Payload); operation.Kind == command.KindRead && ok != expected {
 			t.Errorf("%s: Read returned %t; expected %t", line, ok, expected)
 		}
 	}
@@ -434,7 +434,7 @@ func BenchmarkAddTimeBounds(b *testing.B) {
 	now := order.Interval{Earliest: startTime, Latest: startTime.Add(130 * time.Millisecond)}
 	var timeBounded []byte
 	for b.Loop() {
-		timeBounded, _ = command.AddTimeBounds(now, payload)
+		timeBounded, _ = command.AddTimeBounds(formats.MaxCluster, now, payload)
 	}
 	b.ReportMetric(float64(len(timeBounded)-len(payload)), "added-bytes")
 }

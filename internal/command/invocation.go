@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // This file compiles and runs the commands that have a Spec.Run. Their payload is the name and the arguments.
@@ -60,8 +59,8 @@ func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
 	for index := range arguments {
 		p.serializeWord(c, &arguments[index], true)
 	}
-	spec, err := findSpecInVersion(arguments, formats.MaxCluster) // The proposer may have learned of a finalization first.
-	if err != nil || spec.Run == nil {                            // The text of err has the client's arguments, which do not belong in a log.
+	spec, err := FindSpec(arguments)   // The proposer may have learned of a finalization first.
+	if err != nil || spec.Run == nil { // The text of err has the client's arguments, which do not belong in a log.
 		c.Fail("unknown command %.32q with %d arguments", arguments[:min(1, len(arguments))], len(arguments))
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -84,7 +85,7 @@ func TestReadThatCallsAnUndeclaredKeyNeedsAProposal(t *testing.T) {
 	registerCallers(t)
 	database := newDatabase(t)
 	for line, expected := range map[string]bool{"CALL_RO {e}a GET {e}a": true, "CALL_RO {e}a GET {e}b": false} {
-		if _, ok := command.Read(database.state, database.getInterval(), compileLine(t, line).Payload); ok != expected {
+		if _, ok := command.Read(database.state, formats.MaxCluster, database.getInterval(), compileLine(t, line).Payload); ok != expected {
 			t.Errorf("%s: Read returned ok = %t, expected %t", line, ok, expected)
 		}
 	}

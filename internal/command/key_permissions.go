@@ -11,7 +11,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -99,7 +98,7 @@ func (k *KeyPermissions) CheckCommand(spec *registry.Spec, arguments [][]byte) e
 	}
 	if spec.ParseToken != nil {
 		if token, _ := spec.ParseToken(spec, arguments); token.Command != nil {
-			target, err := findOnceTarget(token.Command)
+			target, err := findOnceTarget(token.Command, Options{})
 			if err != nil {
 				return err
 			}
@@ -161,10 +160,8 @@ func (p *program) setPermissions(permissions *KeyPermissions, needsPatterns bool
 	case permissions == nil:
 	case p.isSingle(registry.OpcodeResolve):
 		p.permissions = KeyPermissions{owner: permissions.owner, patterns: resolvePatterns}
-	case needsPatterns, p.tokenKey != nil && version.GetActive() >= 2: // They are the scope of the token's record.
+	case needsPatterns, p.tokenKey != nil: // They are the scope of the token's record.
 		p.permissions = *permissions
-	case p.tokenKey != nil:
-		p.permissions.owner = permissions.owner
 	}
 }
 

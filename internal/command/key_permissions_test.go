@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // commandsWithoutKeyCheck name no key. Add a command only if its reply has no key and no value, or the server filters it.
@@ -182,7 +181,7 @@ func TestTokenRevealsNothingToAnotherUser(t *testing.T) {
 }
 
 func TestResolveAbortsWritesOfEveryUserUnderClusterVersion1(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	TestResolveAbortsWritesOfEveryUser(t)
 }
 

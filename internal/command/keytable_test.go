@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -38,11 +37,8 @@ func TestRetryMatchesTheTokenOfALegacyPayload(t *testing.T) {
 func TestTableEncodingIsStable(t *testing.T) {
 	// Cluster version 2 adds the key of TOKEN to the header, which no fingerprint covers.
 	scopedPayload := strings.Replace(tableTokenPayload, "\x03t", "\x03t\x81\xba\xb7\x03\x03{e}", 1)
-	for index, expected := range []string{tableTokenPayload, scopedPayload} {
-		testutil.SetClusterVersion(t, formats.Cluster(1+index))
-		if actual := string(compileLine(t, tokenLine).Payload); actual != expected {
-			t.Fatalf("payload %q, expected %q", actual, expected)
-		}
+	if actual := string(compileLine(t, tokenLine).Payload); actual != scopedPayload {
+		t.Fatalf("payload %q, expected %q", actual, scopedPayload)
 	}
 }
 

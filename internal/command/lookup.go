@@ -8,11 +8,10 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
-// errUnknownClusterVersion replaces a final error that only cluster version 1 gives, unless version.IsActiveKnown.
-var errUnknownClusterVersion = errors.New("NOQUORUM this node has not joined its cluster, whose version decides whether this command is valid" + resp.RefusalSuffix)
+// errUnknownClusterVersion replaces a final error that a later cluster version would not give, unless version.Active.IsKnown.
+var errUnknownClusterVersion = errors.New("NOQUORUM this node has not confirmed its cluster version, which decides whether this command is valid" + resp.RefusalSuffix)
 
 // hashName ignores the letter case of name, which must not be empty.
 func hashName(name []byte) uint8 {
@@ -20,8 +19,8 @@ func hashName(name []byte) uint8 {
 	return (name[0]|caseBit)*31 + (name[len(name)-1]|caseBit)*7 + uint8(len(name))
 }
 
-// Lookup returns the Spec of the command with this name in any letter case, or nil if the active cluster version has none.
-func Lookup(name []byte) *registry.Spec { return lookupInVersion(name, version.GetActive()) }
+// Lookup returns the Spec of the command with this name in any letter case, or nil if no cluster version has one.
+func Lookup(name []byte) *registry.Spec { return lookupInVersion(name, formats.MaxCluster) }
 
 func lookupInVersion(name []byte, clusterVersion formats.Cluster) *registry.Spec {
 	if len(name) == 0 {
@@ -35,21 +34,24 @@ func lookupInVersion(name []byte, clusterVersion formats.Cluster) *registry.Spec
 	return nil
 }
 
-// ListSpecs returns every command of the active cluster version. The caller must not modify a Spec.
-func ListSpecs() []*registry.Spec {
-	return slices.DeleteFunc(slices.Clone(specs), func(spec *registry.Spec) bool { return spec.MinClusterVersion > version.GetActive() })
-}
+// ListSpecs returns every command of every cluster version. The caller must not modify a Spec.
+func ListSpecs() []*registry.Spec { return slices.Clone(specs) }
 
 // CountSpecs returns the number of commands of all cluster versions.
 func CountSpecs() int { return len(specs) }
 
 // FindSpec returns the Spec of arguments[0], or Redis's error for an unknown command or a wrong
-// argument count.
+// argument count. It finds the commands of every cluster version.
 func FindSpec(arguments [][]byte) (*registry.Spec, error) {
-	isVersionKnown := version.IsActiveKnown()
-	spec, err := findSpecInVersion(arguments, version.GetActive())
+	return findSpecInVersion(arguments, formats.MaxCluster)
+}
+
+// FindSpec is the function of that name for the commands of o.ClusterVersion.
+func (o Options) FindSpec(arguments [][]byte) (*registry.Spec, error) {
+	isVersionKnown := o.ClusterVersion.IsKnown()
+	spec, err := findSpecInVersion(arguments, o.ClusterVersion.Get())
 	if err != nil && !isVersionKnown {
-		if spec, err = findSpecInVersion(arguments, formats.MaxCluster); err == nil {
+		if spec, err = FindSpec(arguments); err == nil {
 			return nil, errUnknownClusterVersion
 		}
 	}
@@ -101,7 +103,7 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 	}
 	if spec.ParseToken != nil {
 		if token, _ := spec.ParseToken(spec, arguments); token.Command != nil {
-			if _, err := findOnceTarget(token.Command); err != nil {
+			if _, err := findOnceTarget(token.Command, Options{}); err != nil {
 				return nil, err
 			}
 			return GetKeys(token.Command)

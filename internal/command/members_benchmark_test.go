@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // memberBenchmarkCases has commands in which each # is a random number below the member count.
@@ -56,9 +57,9 @@ func timeMemberCommand(b *testing.B, database *database, line string, memberCoun
 		operation, err := command.Compile(requests[index%len(requests)], command.Options{})
 		var reply []byte
 		if operation.Kind == command.KindRead {
-			reply, _ = command.Read(state, order.NewInstant(startTime), operation.Payload)
+			reply, _ = command.Read(state, formats.MaxCluster, order.NewInstant(startTime), operation.Payload)
 		} else if err == nil {
-			payload, _ := command.AddTimeBounds(order.NewInstant(startTime), operation.Payload)
+			payload, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(startTime), operation.Payload)
 			reply, _, err = command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime + order.Timestamp(index)}, operation.Keys, payload, true)
 		}
 		if err != nil || reply[0] == '-' {

@@ -12,7 +12,7 @@ const (
 )
 
 // payloadRules are the rules of execution that differ between the versions of a proposal's payload.
-// The zero value is that of an executor which runs no proposal.
+// The zero value is that of an executor which runs no proposal. A read sets only clusterVersion.
 type payloadRules struct {
 	// clusterVersion is the one that writes the version, or zero for the releases without one.
 	clusterVersion formats.Cluster

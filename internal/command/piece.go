@@ -61,7 +61,7 @@ type piece struct {
 func decodePiece(payload []byte) (decoded piece, isPiece bool) {
 	decoder := codec.NewDecoder(payload)
 	if getPayloadRules(payload).hasTimeBounds {
-		serializeTimeBounds(decoder, new(interval))
+		decodeTimeBounds(decoder, new(interval))
 		decoded.encodedTimeBounds = payload[:decoder.GetOffset()]
 	}
 	if !codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {

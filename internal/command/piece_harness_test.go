@@ -58,7 +58,7 @@ func (d *database) buildPieces(operation command.Operation) []command.Operation 
 	pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1, 2, 3, 4}[:d.partitionCount]))
 	command.ConvertToPieces(pieces, &operation, uint64(len(d.history)+1<<32))
 	for index := range pieces {
-		pieces[index].Payload, _ = command.AddTimeBounds(d.getInterval(), pieces[index].Payload)
+		pieces[index].Payload, _ = command.AddTimeBounds(harnessClusterVersion, d.getInterval(), pieces[index].Payload)
 	}
 	return pieces
 }

@@ -5,17 +5,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // runBeyondEarlierLimit checks that the reply to line is the error of a limit under cluster version 1, and then returns that of the latest.
 func (d *database) runBeyondEarlierLimit(line string) string {
 	d.t.Helper()
-	restoreVersion := version.Override(1)
+	setClusterVersion(d.t, 1)
 	if !strings.Contains(d.runLine(line), "exceeds the limit") {
 		d.t.Errorf("%.60s is within the limits of cluster version 1", line)
 	}
-	restoreVersion()
+	setClusterVersion(d.t, formats.MaxCluster)
 	return d.runLine(line)
 }
 

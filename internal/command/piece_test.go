@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -305,7 +306,7 @@ func BenchmarkCartPiece(b *testing.B) {
 		}
 	})
 	b.Run("whole", func(b *testing.B) {
-		for payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload); b.Loop(); {
+		for payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload); b.Loop(); {
 			commandtest.ApplyPayload(state, order.Position{}, operation.Keys, payload)
 		}
 	})

@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // replyConflictingTimes answers a transaction that would store a time which is wrong in one of its partitions.
@@ -19,7 +18,7 @@ func (r *pieceRun) selectTimeBounds(encodedTimeBounds ...[]byte) {
 	intervals := make([]interval, len(encodedTimeBounds))
 	r.version = 0
 	for index, encoded := range encodedTimeBounds {
-		serializeTimeBounds(codec.NewDecoder(encoded), &intervals[index])
+		decodeTimeBounds(codec.NewDecoder(encoded), &intervals[index])
 		if index == 0 || intervals[index].isClosed() && !r.timeBounds.isClosed() {
 			r.timeBounds = intervals[index]
 		}
@@ -54,5 +53,5 @@ func (i *interval) coverIntervals(intervals []interval) {
 // isComparedPiece reports whether payload is a piece whose upper end coverIntervals needs, to detect that a partner's time is ahead.
 func isComparedPiece(payload []byte) bool {
 	_, isPiece := decodePiece(payload)
-	return isPiece && version.GetActive() >= 2
+	return isPiece
 }

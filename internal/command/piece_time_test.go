@@ -1,7 +1,6 @@
 package command_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +56,7 @@ func TestTombstoneOfLaterClusterTimeEndsNoHold(t *testing.T) {
 }
 
 func TestFirstClusterVersionUsesFirstIntervalOfPieces(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	d := newPartitionedDatabase(t, 3)
 	d.version = 8
 	d.runWithPartnerLead("MSETEX 2 a 1 b 1 EX 15", 20*time.Second)
@@ -78,18 +77,13 @@ func TestLaterPartnerEndsNoHoldInOpenInterval(t *testing.T) {
 }
 
 func TestPieceWaitsForUpperEnd(t *testing.T) {
-	for clusterVersion, expected := range map[formats.Cluster]bool{1: true, 2: false} {
-		t.Run(fmt.Sprint(clusterVersion), func(t *testing.T) {
-			testutil.SetClusterVersion(t, clusterVersion)
-			operation := compileLine(t, "MSETNX a 1 b 1")
-			groups, err := command.GroupKeysBySlot(operation.Payload)
-			testutil.RequireNoError(t, err)
-			pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1}))
-			command.ConvertToPieces(pieces, &operation, 1)
-			if _, ok := command.AddTimeBounds(order.Interval{Earliest: startTime}, pieces[0].Payload); ok != expected {
-				t.Errorf("AddTimeBounds without an upper end returned %t; expected %t", ok, expected)
-			}
-		})
+	operation := compileLine(t, "MSETNX a 1 b 1")
+	groups, err := command.GroupKeysBySlot(operation.Payload)
+	testutil.RequireNoError(t, err)
+	pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1}))
+	command.ConvertToPieces(pieces, &operation, 1)
+	if _, ok := command.AddTimeBounds(formats.MaxCluster, order.Interval{Earliest: startTime}, pieces[0].Payload); ok {
+		t.Error("AddTimeBounds accepts a piece without an upper end")
 	}
 }
 

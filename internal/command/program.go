@@ -177,7 +177,7 @@ func (p *program) decodePayload(payload []byte) error { return p.decodeParts(pay
 func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	decoder := codec.NewDecoder(payload)
 	if p.isTimeBounded = getPayloadRules(payload).hasTimeBounds; p.isTimeBounded {
-		serializeTimeBounds(decoder, &p.timeBounds)
+		decodeTimeBounds(decoder, &p.timeBounds)
 		serializeTokenFingerprint(decoder, &p.tokenFingerprint)
 	}
 	var header *pieceHeader

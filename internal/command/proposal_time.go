@@ -11,7 +11,7 @@ import (
 func DecodeEarliestTime(payload []byte) order.Timestamp {
 	var timeBounds interval
 	if getPayloadRules(payload).hasClockChecks {
-		serializeTimeBounds(codec.NewDecoder(payload), &timeBounds)
+		decodeTimeBounds(codec.NewDecoder(payload), &timeBounds)
 	}
 	return order.Timestamp(time.Duration(timeBounds.earliest) * time.Millisecond)
 }

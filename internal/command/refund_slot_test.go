@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -18,7 +19,7 @@ func TestSlotWideImmediateExpiryNeedsNoCounterKeyFromClusterVersion2(t *testing.
 		d := newDatabase(t)
 		d.runScript("MULTI SET {s}seat held EX 600; ONEXPIRE {s}seat {s}free 1")
 		operation := compileLine(t, "EXPIRE {s}seat 0")
-		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 		if test.version != 0 {
 			payload[0] = test.version << 4
 		}

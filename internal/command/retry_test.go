@@ -8,13 +8,14 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // executeAttempt runs one attempt of operation, without the checks of guardedState.
 func (d *database) executeAttempt(operation command.Operation) (reply string, undeclared []order.KeyHash) {
-	payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 	encoded, undeclared, _ := command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, operation.Keys, payload, true)
 	return string(encoded), undeclared
 }
@@ -75,7 +76,7 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 	if reply, _ := database.executeAttempt(deletion); reply != command.ReplyRefundBacklog || len(deletion.Keys) > 1+2*command.MaxReadKeys {
 		t.Fatalf("DEL declares %d keys and replies %q; expected a bounded number and a refusal", len(deletion.Keys), reply)
 	}
-	payload, _ := command.AddTimeBounds(database.getInterval(), deletion.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, database.getInterval(), deletion.Payload)
 	if reply, _, _ := command.Execute(database.state, order.Position{Timestamp: database.now}, deletion.Keys, payload, true); !command.IsRefundBacklog(reply) {
 		t.Fatalf("IsRefundBacklog is false for the reply %q", reply)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -14,7 +15,7 @@ import (
 func TestScriptsOfALongBurstHaveDistinctTimes(t *testing.T) {
 	const scriptCount = 1001
 	d, operation := newDatabase(t), compileLine(t, "EVAL return(redis.call('TIME')) 1 a")
-	payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 	replies := map[string]bool{}
 	for index := range time.Duration(scriptCount) {
 		position := order.Position{Epoch: 1, Timestamp: d.now.Add(index * time.Microsecond)}
@@ -63,10 +64,10 @@ func TestStoredScriptTimeIsIgnoredAfterAnAcceptedStepBack(t *testing.T) {
 // Release 05be01f4 drops the time with the watch marker, and its replicas must get the same rows.
 func TestRestoreDropsTheScriptTime(t *testing.T) {
 	restoreRows := func(script string) *database {
-		testutil.SetClusterVersion(t, 2)
+		setClusterVersion(t, 2)
 		source := newDatabase(t)
 		source.runScript("EVAL " + script + " 1 a")
-		testutil.SetClusterVersion(t, 1)
+		setClusterVersion(t, 1)
 		target := newDatabase(t)
 		target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeInsert}, ":0")
 		return target

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -33,7 +32,7 @@ type StepBatch struct {
 // AddRow appends row, without copying its bytes, and reports whether the batch is now full. previous is the value that the
 // destination will have for the row, or nil. It is not retained.
 func (b *StepBatch) AddRow(row rowformat.Row, previous []byte) (isFull bool) {
-	if previous != nil && row.AcceptsDelta() && version.GetActive() >= 2 {
+	if previous != nil && row.AcceptsDelta() {
 		base := rowformat.Row{StorageKey: row.StorageKey, Value: previous}.GetDeltaBase()
 		if delta := rowformat.EncodeDelta(base, row.Value); len(delta) <= len(row.Value)/2 {
 			b.addDelta(row, delta)

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -109,7 +110,7 @@ func (s *accessCounter) Set(key, value []byte)         { s.accessCount++; s.Stat
 func (s *accessCounter) Delete(key []byte)             { s.accessCount++; s.State.Delete(key) }
 
 func executeOperation(state command.State, operation command.Operation) (reply []byte, err error) {
-	payload, _ := command.AddTimeBounds(order.NewInstant(startTime), operation.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(startTime), operation.Payload)
 	reply, _, err = command.Execute(state, order.Position{Epoch: 1 << 20, Timestamp: startTime}, operation.Keys, payload, true)
 	return reply, err
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -50,11 +49,16 @@ func convertInterval(now order.Interval) interval {
 	}
 }
 
-func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
-	formatVersion := formats.Payload.SelectVersion(version.GetActive())
-	if c.IsDecoding() && getPayloadRules(c.GetBytes()).hasTimeBounds {
-		formatVersion = c.GetBytes()[0] >> 4
+// decodeTimeBounds decodes the time bounds of any version.
+func decodeTimeBounds(c *codec.Coder, timeBounds *interval) {
+	formatVersion := formats.Payload.SelectVersion(formats.MaxCluster) // It is in the error for a payload without any.
+	if getPayloadRules(c.GetBytes()).hasTimeBounds {
+		formatVersion = c.GetBytes()[0] >> payloadVersionShift
 	}
+	serializeTimeBounds(c, formatVersion, timeBounds)
+}
+
+func serializeTimeBounds(c *codec.Coder, formatVersion uint8, timeBounds *interval) {
 	flags := codec.VersionAndFlags(c, "payload", formatVersion,
 		codec.SelectFlag(timeBounds.unixOffset != 0, timeBoundsFlagUnixOffset)|codec.SelectFlag(timeBounds.hasPendingStep, timeBoundsFlagPendingStep))
 	timeBounds.hasPendingStep = flags&timeBoundsFlagPendingStep != 0
@@ -67,15 +71,16 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 	rowformat.SerializeUptime(c, &timeBounds.uptime)
 }
 
-// AddTimeBounds returns a copy of a compiled payload that every replica executes as of now, whatever its position.
+// AddTimeBounds returns a copy of a compiled payload that every replica executes as of now, whatever its position,
+// by the rules of clusterVersion.
 // ok is false if the payload needs now.Latest and that is unknown.
-func AddTimeBounds(now order.Interval, payload []byte) (timeBounded []byte, ok bool) {
+func AddTimeBounds(clusterVersion formats.Cluster, now order.Interval, payload []byte) (timeBounded []byte, ok bool) {
 	const maxTimeBoundsBytes = 40
 	if now.Latest == 0 && (NeedsLatest(payload) || isComparedPiece(payload)) {
 		return nil, false
 	}
 	timeBounds, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxTimeBoundsBytes+len(payload)))
-	serializeTimeBounds(encoder, &timeBounds)
+	serializeTimeBounds(encoder, formats.Payload.SelectVersion(clusterVersion), &timeBounds)
 	serializeTokenFingerprint(encoder, new(precomputeTokenFingerprint(payload, timeBounds.latest)))
 	return append(encoder.GetBytes(), payload...), true
 }
@@ -100,7 +105,7 @@ func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
 		return false
 	}
 	var timeBounds interval
-	serializeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
+	decodeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
 	if timeBounded[0]&timeBoundsFlagLowerEnd != 0 && timeBounds.earliest > order.ConvertTimestamp(wallTime.Add(maxLowerEndLead)) {
 		return true
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -15,8 +15,8 @@ import (
 var tokenBoundKey = []byte(rowformat.TokenBoundKey)
 
 // CompileTokenBound returns the proposal that drops every summarized token that is past its deadline at now,
-// or false if there is none.
-func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
+// or false if there is none. Only a simulation has clusterVersion 1, to write the horizons of release 0.4.0.
+func CompileTokenBound(clusterVersion formats.Cluster, summaries []rowformat.TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
 	nowMilliseconds := int64(order.ConvertTimestamp(now))
 	raise := registry.Instruction{Opcode: registry.OpcodeRaiseTokenBound, Options: registry.OptionAmount}
 	var last rowformat.LastExpiry
@@ -29,7 +29,7 @@ func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) 
 	if !isDue {
 		return Operation{}, false
 	}
-	if raise.Amount = int64(last.CreatedAt); version.GetActive() >= 2 { // The proposal's lower end may be ahead of now (rule S11).
+	if raise.Amount = int64(last.CreatedAt); clusterVersion >= 2 { // The proposal's lower end may be ahead of now (rule S11).
 		raise.Options, raise.UpperBound = raise.Options|registry.OptionUpperBound, nowMilliseconds
 		raise.Options, raise.LowerBound = raise.Options|registry.OptionLowerBound, int64(last.Retention)
 	}

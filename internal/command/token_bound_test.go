@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -33,7 +34,7 @@ func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 			operation, err = command.Compile(commandtest.SplitArguments(line), d.options)
 			testutil.RequireNoError(t, err)
 		}
-		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 		reply, _, _ := command.Execute(d.state, position, operation.Keys, payload, true)
 		d.history = append(d.history, proposal{position, operation.Keys, payload, string(reply)})
 	}
@@ -104,7 +105,7 @@ func discardDroppedTokens(state *commandtest.State) (discardedCount int) {
 }
 
 func TestBoundKeepsATokenAboveItsHorizonUnderClusterVersion1(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
+	setClusterVersion(t, 1)
 	TestBoundKeepsATokenAboveItsHorizon(t)
 }
 
@@ -234,7 +235,7 @@ func TestMovedTokenLastsItsRetentionUnderAFutureBound(t *testing.T) {
 func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
 	for _, version := range []byte{3} {
 		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
-		payload, _ := command.AddTimeBounds(database.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, database.getInterval(), operation.Payload)
 		payload[0] = version << 4
 		if commandtest.ApplyPayload(database.state, order.Position{Epoch: 100}, operation.Keys, payload); rowformat.HasLegacyTokens(database.state) {
 			t.Errorf("a payload of version %d stored another row than at a replica that executed it before the upgrade", version)

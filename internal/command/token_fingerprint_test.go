@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -21,7 +22,7 @@ func TestPrecomputedFingerprintEqualsThatOfAReplica(t *testing.T) {
 	watched, err := transaction.Compile([]Watch{{Key: []byte("{e}stock"), Reply: []byte("$1\r\nm\r\n")}})
 	testutil.RequireNoError(t, err)
 	for _, payload := range [][]byte{single.Payload, watched.Payload} {
-		timeBounded, _ := AddTimeBounds(order.NewInstant(order.Timestamp(time.Hour)), payload)
+		timeBounded, _ := AddTimeBounds(formats.MaxCluster, order.NewInstant(order.Timestamp(time.Hour)), payload)
 		var plain, precomputed program
 		testutil.RequireNoError(t, plain.decodePayload(payload))
 		testutil.RequireNoError(t, precomputed.decodePayload(timeBounded))

@@ -3,9 +3,6 @@ package command_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -27,22 +24,6 @@ func TestRestrictedUserCannotAbortWriteOfOtherKeys(t *testing.T) {
 		"token that matches its patterns": `
 			carts=cart:*: RESOLVE cart:{s} cart:order-1 0 => *1 aborted
 			root: ONCE cart:order-1 INCR seat:{s} => ` + replyAbortedToken,
-	})
-}
-
-// A node without a membership holds its commands until it joins, and its cluster may then have version 2.
-func TestNodeWithoutMembershipRefusesTokensOfRestrictedUser(t *testing.T) {
-	const refusal = "-NOQUORUM this node has not joined its cluster, so it cannot check the token of a user with key_patterns" + resp.RefusalSuffix
-	testutil.SetClusterVersion(t, 0)
-	runScriptsAsUsers(t, map[string]string{
-		"resolve":     "carts=cart:*: RESOLVE cart:{s} order-1 0 => " + refusal,
-		"once":        "carts=cart:*: ONCE order-1 INCR cart:{s} => " + refusal,
-		"transaction": "carts=cart:*: MULTI TOKEN cart:{s} order-1; INCR cart:{s} => " + refusal,
-		"script":      "carts=cart:*: EVAL redis.call('TOKEN',KEYS[1],'order-1') 1 cart:{s} => " + refusal,
-		"other writes": `
-			carts=cart:*: INCR cart:{s} => :1
-			carts=cart:*: MULTI INCR cart:{s} => *1 :2
-			root: ONCE order-1 INCR cart:{s} => :3`,
 	})
 }
 

@@ -4,14 +4,13 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// AddJumpTime returns a compiled payload unchanged, unless it is a RESOLVE from cluster version 2 on. That gets jumpTime
+// AddJumpTime returns a compiled payload unchanged, unless it is a RESOLVE. That gets jumpTime
 // as its upper bound: the proposer's lower end at its start, or after its last forward jump.
 func AddJumpTime(payload []byte, jumpTime order.Timestamp) []byte {
-	if !HasTokenFlag(payload) || hasKeyTable(payload) || version.GetActive() < 2 {
+	if !HasTokenFlag(payload) || hasKeyTable(payload) {
 		return payload
 	}
 	var header program

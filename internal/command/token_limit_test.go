@@ -7,13 +7,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkLimitIsFinal runs line, which has the token t in the slot of {e} and exceeds a limit until after cleanup.
 func checkLimitIsFinal(t *testing.T, newTestDatabase func() *database, setup, line, cleanup string) {
 	for clusterVersion, isRecorded := range map[formats.Cluster]bool{1: false, 2: true} {
-		testutil.SetClusterVersion(t, clusterVersion)
+		setClusterVersion(t, clusterVersion)
 		d := newTestDatabase()
 		d.runScript(setup)
 		refusal := d.runLine(line)

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -18,20 +16,9 @@ var errTokenOwner = errors.New("NOPERM No permissions to access this token, whic
 var errTokenName = errors.New("NOPERM No permissions to resolve this token, which matches none of the user's key_patterns; " +
 	"retry the write with it instead, or use tokens that match")
 
-var errUnknownTokenRules = errors.New("NOQUORUM this node has not joined its cluster, so it cannot check the token of a user with key_patterns" + resp.RefusalSuffix)
-
-// checkTokenRulesKnown precedes each use of the active cluster version for a token. A node without a membership would
-// apply the rules of cluster version 1, and hold the command until it has joined a cluster of any version.
-func (k *KeyPermissions) checkTokenRulesKnown() error {
-	if k != nil && !version.IsActiveKnown() {
-		return errUnknownTokenRules
-	}
-	return nil
-}
-
 // checkResolvedToken returns an error if the user may not send RESOLVE for token, which can abort the write of any user.
 func (k *KeyPermissions) checkResolvedToken(token []byte) error {
-	if version.GetActive() >= 2 && !k.PermitsKey(token) {
+	if !k.PermitsKey(token) {
 		return errTokenName
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -21,7 +20,7 @@ var errTokenScope = errors.New("ERR a user with key_patterns has committed a wri
 
 // setTokenScopeKey adds the key of RESOLVE or TOKEN to the program, whose instructions must be complete.
 func (p *program) setTokenScopeKey(key []byte) {
-	if version.GetActive() < 2 || key == nil {
+	if key == nil {
 		return
 	}
 	if _, isNamed := p.table.findKey(key, order.HashKey(key)); !isNamed || len(p.added.channels.hashes) > 0 { // The table may have a channel.

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestTokens(t *testing.T) { runScripts(t, tokenScripts) }
@@ -153,7 +152,7 @@ func TestRefusedCommandLeavesNoRecord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if name != "bad duration" {
-				testutil.SetClusterVersion(t, 1) // Later ones record a limit; see TestLimitErrorUnderOnceIsRecorded.
+				setClusterVersion(t, 1) // Later ones record a limit; see TestLimitErrorUnderOnceIsRecorded.
 			}
 			database := newDatabase(t)
 			database.runScript(test.setup)

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -177,7 +176,7 @@ func ApplyTombstones(snapshot rowformat.RowScanner, legacyDelay time.Duration, k
 			return false
 		}
 		counter := rowformat.ScanRecord(snapshot, counterKey)
-		return deadline <= counter.Tombstone || version.GetActive() >= 2 && isEndedAfter(&counter, lowestDeadline)
+		return deadline <= counter.Tombstone || isEndedAfter(&counter, lowestDeadline)
 	}
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		snapshot.Scan(from, to, func(storageKey, value []byte) bool {

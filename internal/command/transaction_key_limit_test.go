@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const writeKeyCountError = " => -ERR write or transaction exceeds the limit of 1024 keys"
@@ -17,9 +16,4 @@ func TestTransactionOfNamedKeysHasTheHigherKeyLimit(t *testing.T) {
 	for _, first := range []string{"EVAL return 0;", "EXPIRE a 0;"} {
 		d.runScript("MULTI " + first + repeatFormat("GET %d;", command.MaxWriteKeys+1) + writeKeyCountError)
 	}
-}
-
-func TestTransactionKeepsTheLowerKeyLimitBeforeTheFinalization(t *testing.T) {
-	testutil.SetClusterVersion(t, 1)
-	newDatabase(t).runScript("MULTI " + repeatFormat("GET %d;", command.MaxWriteKeys+1) + writeKeyCountError)
 }

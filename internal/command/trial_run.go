@@ -1,11 +1,14 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/consensus/order"
+import (
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
+)
 
 // RunWithoutEffect runs the scripts and collection commands of payload at now, so that the caller can time them. It calls only
 // Get of state, whose rows may be outdated, inconsistent or missing. It skips a piece, whose input is in other partitions.
 func RunWithoutEffect(state State, now order.Timestamp, payload []byte) {
-	payload, isTimeBounded := AddTimeBounds(order.NewInstant(now), payload)
+	payload, isTimeBounded := AddTimeBounds(formats.MaxCluster, order.NewInstant(now), payload)
 	if !isTimeBounded {
 		return
 	}

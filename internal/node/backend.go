@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // backend is the server.Backend of a node. A KEYS or DBSIZE of several partitions reads a cut, and the router takes any other operation.
@@ -18,7 +17,7 @@ func (n *node) readListing(operation command.Operation, done func(reply []byte))
 }
 
 func (b backend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
-	if operation.Kind == command.KindPartitionRead && version.GetActive() >= 2 && len(b.node.views.GetPlacement().GetPartitionIDs()) > 1 && operation.ListsAllSlots() {
+	if operation.Kind == command.KindPartitionRead && len(b.node.views.GetPlacement().GetPartitionIDs()) > 1 && operation.ListsAllSlots() {
 		b.SubmitListing(connection, operation, done)
 	} else {
 		b.Router.SubmitFrom(connection, operation, done)

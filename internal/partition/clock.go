@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -36,6 +37,7 @@ type timedMachine struct {
 	readTime       *order.Interval // now, or during a batch that of the step which started it
 	boundTime      func(order.Uptime) order.Timestamp
 	requestSamples func()
+	clusterVersion *version.Active
 }
 
 // timeJump follows the lower end on the loop. The token clock does that only while its site sweeps.
@@ -68,7 +70,7 @@ func (m timedMachine) AddTimeBounds(payload []byte, requestAge time.Duration, is
 		m.requestSamples()
 		return nil, false
 	}
-	if timeBounded, ok = command.AddTimeBounds(*m.now, command.AddJumpTime(payload, m.now.JumpTime)); ok && !isConfirmed {
+	if timeBounded, ok = command.AddTimeBounds(m.clusterVersion.Get(), *m.now, command.AddJumpTime(payload, m.now.JumpTime)); ok && !isConfirmed {
 		command.MarkTimeBoundsUnconfirmed(timeBounded)
 	}
 	if ok && (m.now.IsEarliestUnconfirmed || m.now.Latest == 0) {

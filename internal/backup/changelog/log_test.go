@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -158,7 +159,7 @@ func executeRandomCommand(t *testing.T, random *rand.Rand, state *commandtest.St
 	line := strings.ReplaceAll(templates[random.IntN(len(templates))], "@", fmt.Sprint(random.IntN(3)+milliseconds/50000))
 	operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{TokenRetention: time.Second})
 	testutil.RequireNoError(t, err)
-	payload, _ := command.AddTimeBounds(order.NewInstant(getTimestamp(milliseconds)), operation.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(getTimestamp(milliseconds)), operation.Payload)
 	previous := state.Clone().Rows
 	if random.IntN(100) == 0 {
 		encoder, now := codec.NewEncoder(nil), getTime(milliseconds).UnixMilli()

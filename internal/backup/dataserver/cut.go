@@ -22,7 +22,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -178,7 +177,7 @@ func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, request a
 }
 
 func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
-	return s.pinLocalSnapshot(ctx, request, version.GetActive() >= 2) // A node of release 05be01f4 would not release the replies.
+	return s.pinLocalSnapshot(ctx, request, true)
 }
 
 func (s *Server) pinLocalSnapshot(ctx context.Context, request admin.CutSnapshot, shouldHoldReplies bool) (snapshot cut.Snapshot, err error) {

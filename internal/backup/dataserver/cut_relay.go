@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/network/rpc"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A replica that this node cannot reach may still serve clients, so it must withhold its replies too (rule X24).
@@ -33,12 +32,8 @@ type relayedRequest[Arguments any] struct {
 	Arguments Arguments `json:"arguments"`
 }
 
-// findRelays returns nil unless a replica is reachable only through a relay. It takes at most the dial timeout,
-// and finds none under cluster version 1, in which no replica withholds replies.
+// findRelays returns nil unless a replica is reachable only through a relay. It takes at most the dial timeout.
 func (s *Server) findRelays(ctx context.Context, ids []placement.PartitionID) relayTable {
-	if version.GetActive() < 2 {
-		return nil
-	}
 	var nodes []config.NodeID
 	for _, id := range ids {
 		nodes = append(nodes, s.Views.ListReplicaNodes(id)...)

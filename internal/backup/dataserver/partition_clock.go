@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/network/rpc"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // This file compares the clocks of partitions for a following backup. Nodes that share no partition exchange no probes.
@@ -20,7 +19,7 @@ const methodReadUnixTime rpc.Method = "read-unix-time"
 
 // ReadPartitionClocks implements admin.DataServer.
 func (s *Server) ReadPartitionClocks(ctx context.Context, ids []placement.PartitionID) (admin.PartitionClocks, error) {
-	if version.GetActive() < 2 {
+	if s.Views.ClusterVersion.Get() < 2 { // A simulated node of release 0.4.0 lacks this route, like a real one.
 		return nil, fmt.Errorf("%w: the comparison of clocks needs cluster version 2", admin.ErrInvalid)
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)

@@ -90,7 +90,6 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 // No sweep runs, so only the stream converts the counter's deadline.
 func TestExportOmitsRefundOfCounterThatAnAcceptedStepHasEnded(t *testing.T) {
 	const step = 2 * time.Hour
-	testutil.SetClusterVersion(t, formats.MaxCluster)
 	stateMachine, _, err := statemachine.Open(t.TempDir(), statemachine.Options{})
 	testutil.RequireNoError(t, err)
 	defer func() { testutil.RequireNoError(t, stateMachine.Close()) }()
@@ -102,7 +101,7 @@ func TestExportOmitsRefundOfCounterThatAnAcceptedStepHasEnded(t *testing.T) {
 	} {
 		operation, err := commandtest.CompileTransaction(nil, [][][]byte{commandtest.SplitArguments(line)}, command.Options{})
 		testutil.RequireNoError(t, err)
-		payload, _ := command.AddTimeBounds(beforeStep, operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, beforeStep, operation.Payload)
 		position.Timestamp++
 		if reply, _ := stateMachine.Execute(position, operation.Keys, payload, true); string(reply) != "*1\r\n+OK\r\n" {
 			t.Fatalf("%s replied %q; expected OK", line, reply)

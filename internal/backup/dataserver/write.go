@@ -20,7 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/rpc"
-	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -61,7 +61,7 @@ func (s *Server) receiveChunk(ctx context.Context, relayed relayedChunk, stream 
 
 // answerChunk stores a chunk, and writes keep-alive white space and then an admin.RowWriteResult to output.
 func (s *Server) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
-	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.Views.GetCluster().TokenRetention))
+	operations, err := compileChunk(write, chunk, s.Views.ClusterVersion.Get(), max(admin.JobLifetime, s.Views.GetCluster().TokenRetention))
 	if err = cmp.Or(admin.ValidateSpeed(write.Speed), err); err != nil {
 		// A relay that fails leaves a truncated chunk, which the client may send again.
 		return json.NewEncoder(output).Encode(admin.RowWriteResult{Error: err.Error(), IsInvalid: !errors.Is(err, io.ErrUnexpectedEOF)})
@@ -149,14 +149,14 @@ func (s *Server) submitOperations(ctx context.Context, pacer *writePacer, operat
 
 // compileChunk returns the same operations for the same arguments. Each has the rows of one slot, so it is
 // routed like a client's write, and a token from the chunk's ID, so it can be repeated at any node.
-func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duration) ([]command.Operation, error) {
+func compileChunk(write admin.RowWrite, stream io.Reader, clusterVersion formats.Cluster, retention time.Duration) ([]command.Operation, error) {
 	if write.ID == "" || write.Mode == command.RowModeCopy {
 		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy")
 	}
 	var rows []rowformat.Row
 	addRow := func(row rowformat.Row) error {
 		rows = append(rows, row.Clone())
-		return row.CheckClusterVersion(version.GetActive())
+		return row.CheckClusterVersion(clusterVersion)
 	}
 	if _, err := rowstream.Read(stream, addRow); err != nil {
 		return nil, err

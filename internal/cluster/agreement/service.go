@@ -19,7 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
@@ -163,7 +162,6 @@ func (s *Service) publishIdentity(v *view.View) {
 	}
 	versions := transport.Versions{Own: uint64(v.Membership.Version), Joined: map[string]uint64{}}
 	versions.Cluster = transport.ClusterVersions{Supported: s.Views.GetBuild().Range, Active: s.Views.GetClusterVersion(v.Membership)}
-	version.Activate(versions.Cluster.Active)
 	s.Views.ClusterVersion.Raise(versions.Cluster.Active)
 	for _, member := range v.Membership.Nodes {
 		versions.Joined[member.Name] = uint64(member.JoinVersion)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -53,13 +52,6 @@ func measureSecondPass(t *testing.T, changeDestination func(*testPartition)) (se
 func TestLaterPassSendsOnlyChangedBytes(t *testing.T) {
 	if sentBytes := measureSecondPass(t, func(*testPartition) {}); sentBytes > changedBytes/20 {
 		t.Errorf("the pass sent %d bytes; expected at most %d", sentBytes, changedBytes/20)
-	}
-}
-
-func TestLaterPassSendsWholeRowsBeforeClusterVersion2(t *testing.T) {
-	testutil.SetClusterVersion(t, formats.Cluster(1))
-	if sentBytes := measureSecondPass(t, func(*testPartition) {}); sentBytes < changedBytes/2 {
-		t.Errorf("the pass sent %d bytes; expected at least %d", sentBytes, changedBytes/2)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -104,7 +105,7 @@ func countKeys(source, destination *testPartition, table slotmap.Table) (total i
 	parts, _, err := command.SplitRead(source.compileLine("DBSIZE"), table)
 	testutil.RequireNoError(source.t, err)
 	for _, part := range parts {
-		reply, _ := command.Read([]*testPartition{source, destination}[part.Partition], order.NewInstant(source.now), part.Payload)
+		reply, _ := command.Read([]*testPartition{source, destination}[part.Partition], formats.MaxCluster, order.NewInstant(source.now), part.Payload)
 		var count int64
 		_, err := fmt.Sscanf(string(reply), ":%d", &count)
 		testutil.RequireNoError(source.t, err)

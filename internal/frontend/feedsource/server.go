@@ -13,7 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
@@ -36,7 +35,7 @@ func (s *Service) serveFeed(ctx context.Context, id slotmap.PartitionID, stream 
 	defer s.readerCount.Add(-1)
 	reader := hosted.Machine.AddFeedReader()
 	defer reader.Close()
-	if err := rpc.WriteResponse(stream, formats.FeedStream.SelectVersion(version.GetActive()), nil); err != nil {
+	if err := rpc.WriteResponse(stream, formats.FeedStream.SelectVersion(s.Views.ClusterVersion.Get()), nil); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 const (
@@ -19,7 +20,8 @@ const (
 // core is the state machine of a Router. Its driver sets now before each call, and afterwards
 // performs submissions and completions, and flushes if needsFlush is set.
 type core struct {
-	forwarded ForwardCounts
+	clusterVersion *version.Active
+	forwarded      ForwardCounts
 
 	// Times are relative to startTime.
 	startTime   time.Time
@@ -89,6 +91,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 			self: options.Self, getRoundTrip: getRoundTrip, connect: connect, partitionDemands: map[placement.PartitionID]demand{},
 		},
 		newLocalCallback: newLocalCallback,
+		clusterVersion:   options.ClusterVersion,
 		recordDetour:     options.RecordDetour,
 		maxHeldBytes:     computeMaxHeldBytes(),
 		throttles:        map[placement.PartitionID]*throttle{},

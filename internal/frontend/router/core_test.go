@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 func (s *simulation) submitWrite(key order.KeyHash) *call {
@@ -351,7 +352,7 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 
 func FuzzMessageDecoder(f *testing.F) {
 	encoder := codec.NewEncoder(nil)
-	serializeHeader(encoder, &header{entryCount: 2, served: partitionSet{3}})
+	serializeHeader(encoder, formats.MaxCluster, &header{entryCount: 2, served: partitionSet{3}})
 	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply([]byte("+OK\r\n"))})
 	serializeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
 	f.Add(encoder.GetBytes())
@@ -366,7 +367,7 @@ func FuzzMessageDecoder(f *testing.F) {
 
 func TestSmallReplyDoesNotRetainItsFrame(t *testing.T) {
 	encoder := codec.NewEncoder(nil)
-	serializeHeader(encoder, &header{entryCount: 2})
+	serializeHeader(encoder, formats.MaxCluster, &header{entryCount: 2})
 	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply([]byte("+OK\r\n"))})
 	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply(make([]byte, batchSize))})
 	frame := encoder.GetBytes()

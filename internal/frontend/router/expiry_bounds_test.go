@@ -5,7 +5,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestReadIsRepeatedOnlyIfATombstoneExpiresAKeyOfAnotherPart(t *testing.T) {
@@ -35,17 +34,10 @@ func TestReadIsRepeatedOnlyIfATombstoneExpiresAKeyOfAnotherPart(t *testing.T) {
 	}
 }
 
-func TestPartsRequestExpiryBoundsFromClusterVersion2(t *testing.T) {
-	requestsBounds := func() bool {
-		s := newSlotScript(t)
-		s.submitLines("EXISTS a b")
-		s.expectSent("0:b?", "1:a?")
-		return s.sent[0].operation.Watch&command.WatchWithExpiryBounds != 0
-	}
-	if !requestsBounds() {
-		t.Error("the watch lacks WatchWithExpiryBounds at the latest cluster version")
-	}
-	if testutil.SetClusterVersion(t, 1); requestsBounds() {
-		t.Error("the watch has WatchWithExpiryBounds at cluster version 1")
+func TestPartsRequestExpiryBounds(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("EXISTS a b")
+	if s.expectSent("0:b?", "1:a?"); s.sent[0].operation.Watch&command.WatchWithExpiryBounds == 0 {
+		t.Error("the watch lacks WatchWithExpiryBounds")
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
@@ -192,7 +191,7 @@ func (c *core) dispatchRequest(r *request) {
 	r.state, r.dispatchTime = stateOutstanding, c.now
 	if !f.isForwarded {
 		r.operation.IsPipelined = f.outstandingCount > 0
-		r.operation.IsDetoured = f.route.isRemote() && version.GetActive() >= 2
+		r.operation.IsDetoured = f.route.isRemote()
 	}
 	f.outstandingCount++
 	f.outstandingBytes += len(r.operation.Payload)

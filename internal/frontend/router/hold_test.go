@@ -13,7 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/operation"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -242,22 +241,16 @@ func TestRepliesOfPartsAreMerged(t *testing.T) {
 	largeArray := "*3\r\n" + strings.Repeat(fmt.Sprintf("$%d\r\n%s\r\n", rowformat.MaxValueBytes, strings.Repeat("v", rowformat.MaxValueBytes)), 3)
 	for _, test := range []struct{ line, first, second, expected string }{
 		{"EXISTS b a", ":1\r\n", ":1\r\n", ":2\r\n"},
-		{"DBSIZE", ":3\r\n", ":4\r\n", ":7\r\n"},
 		{"MGET b a", "*1\r\n$-1\r\n", string(operation.ReplyNoQuorum.Data), "-NOQUORUM"},
 		{"MGET a b a b a b", largeArray, largeArray, "-ERR reply exceeds the limit"},
 	} {
-		if testutil.SetClusterVersion(t, formats.MaxCluster); test.line == "DBSIZE" {
-			testutil.SetClusterVersion(t, 1) // Later versions read a cut.
-		}
 		s := newSlotScript(t)
 		s.submitLines(test.line)
-		if test.line != "DBSIZE" {
-			for _, watch := range s.submissions {
-				watch.done(replyOK)
-			}
-			s.submissions = nil
-			s.runDeferredSteps()
+		for _, watch := range s.submissions {
+			watch.done(replyOK)
 		}
+		s.submissions = nil
+		s.runDeferredSteps()
 		s.sent = s.submissions
 		s.answerSent(0, test.first)
 		s.answerSent(1, test.second)

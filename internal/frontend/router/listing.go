@@ -6,16 +6,13 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/operation"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A listing of all slots reads a cut, which takes three calls to a replica of each partition. Across the wide area those would
 // exceed its deadline. So it travels undivided to a site that serves the partition that this site lacks, and takes the cut there.
 
 // SubmitListing answers an operation for which ListsAllSlots holds, by Options.ReadListing of this node or another.
-// The cluster must have been finalized at cluster version 2.
 func (r *Router) SubmitListing(connection *Connection, operation command.Operation, done func(reply []byte)) {
 	c := r.lockCore()
 	interrupted := slices.DeleteFunc(c.listInterruptedPartitions(), func(id placement.PartitionID) bool { return !c.placement.HasPartition(id) })
@@ -26,31 +23,19 @@ func (r *Router) SubmitListing(connection *Connection, operation command.Operati
 	}
 }
 
-// newDividedListingCallback returns the callback of a listing of all slots under cluster version 1. That version may come from
-// a disk that was rolled back. No part has a result before a link is open, whose handshake shows that. It then reads a cut instead.
-func (r *Router) newDividedListingCallback(connection *Connection, operation command.Operation, done func(reply []byte)) func(reply []byte) {
-	return func(reply []byte) {
-		if r.transport.GetMaxPeerVersion() >= 2 && resp.Type(reply[0]) != resp.TypeError {
-			r.SubmitListing(connection, operation, done)
-		} else {
-			done(reply)
-		}
-	}
-}
-
 // needsCut reports whether parts, from command.SplitRead, divide a listing of all slots that must read a cut instead.
-// Such a listing was submitted before this node knew its cluster version, or that there are several partitions.
+// Such a listing was submitted before this node knew that there are several partitions.
 func needsCut(operation *command.Operation, parts []command.Operation) bool {
 	slotCount := 0
 	for index := range parts {
 		slotCount += parts[index].Claims.CountSlots()
 	}
-	return len(parts) > 1 && slotCount == slotmap.SlotCount && (!version.IsActiveKnown() || version.GetActive() >= 2) && operation.ListsAllSlots()
+	return len(parts) > 1 && slotCount == slotmap.SlotCount && operation.ListsAllSlots()
 }
 
 // startUndividedListing sends t to a node that serves the partition of part, which takes the cut.
 func (c *core) startUndividedListing(session operation.Session, t *task, part *command.Operation) {
-	if version.IsActiveKnown() && c.isOwnerKnown(part) {
+	if c.isOwnerKnown(part) {
 		t.operation.Partition, t.operation.Claims = part.Partition, nil
 		c.startRequest(session, t)
 	} else {

@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
@@ -71,13 +70,13 @@ type header struct {
 	entryCount uint32
 }
 
-func serializeHeader(c *codec.Coder, h *header) {
-	formats.RouterMessage.Serialize(c, version.GetActive())
+func serializeHeader(c *codec.Coder, clusterVersion formats.Cluster, h *header) {
+	formats.RouterMessage.Serialize(c, clusterVersion)
 	codec.Fixed(c, &h.senderToken)
 	codec.Fixed(c, &h.receiverToken)
 	codec.Unsigned(c, &h.sequence)
 	codec.Bool(c, &h.isReceiving)
-	needsWatches := true // A router of release 05be01f4 or earlier starts no watch until a peer has set this flag.
+	needsWatches := true // No release since 0.5.0 reads this flag.
 	codec.Flags(c, &h.isInUse, &needsWatches)
 	codec.Signed(c, &h.heartbeatInterval, 0)
 	codec.Signed(c, &h.leaseExpiry, 0)
@@ -123,7 +122,7 @@ func serializeEntry(c *codec.Coder, e *entry) {
 func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 	var decoded header
 	decoder := codec.NewDecoder(payload)
-	serializeHeader(decoder, &decoded)
+	serializeHeader(decoder, formats.MaxCluster, &decoded)
 	for range decoded.entryCount {
 		if len(decoder.GetBytes()) == 0 {
 			decoder.Fail("message ends before its %d entries", decoded.entryCount)

@@ -120,7 +120,7 @@ func (c *core) buildMessage(l *link, message *outgoingMessage) {
 	if built.entryCount = message.batch.entryCount; built.entryCount > 0 {
 		built.clockOffset = max(built.clockOffset, message.batch.minClockOffset)
 	}
-	serializeHeader(encoder, &built)
+	serializeHeader(encoder, c.clusterVersion.Get(), &built)
 	message.payload = append(encoder.GetBytes(), message.batch.encoded...)
 }
 

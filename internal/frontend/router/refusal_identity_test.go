@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 func TestOnlyOutcomeMakesForwardedReplyRefusal(t *testing.T) {
@@ -13,7 +14,7 @@ func TestOnlyOutcomeMakesForwardedReplyRefusal(t *testing.T) {
 		for _, outcome := range []replica.Outcome{refusal.Outcome, replica.OutcomeExecuted} {
 			var c core
 			encoder := codec.NewEncoder(nil)
-			serializeHeader(encoder, &header{entryCount: 1})
+			serializeHeader(encoder, formats.MaxCluster, &header{entryCount: 1})
 			serializeEntry(encoder, &entry{isReply: true, reply: operation.Reply{Outcome: outcome, Data: refusal.Data}})
 			_, entries, err := decodeMessage(encoder.GetBytes(), nil)
 			if err != nil {

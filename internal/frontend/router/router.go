@@ -113,9 +113,6 @@ func (r *Router) Submit(session uint64, compiled command.Operation, done func(re
 
 // SubmitFrom is Submit for an operation of a client's connection.
 func (r *Router) SubmitFrom(connection *Connection, compiled command.Operation, done func(reply []byte)) {
-	if compiled.Kind == command.KindPartitionRead && version.GetActive() < 2 && compiled.ListsAllSlots() {
-		done = r.newDividedListingCallback(connection, compiled, done)
-	}
 	r.lockCore().submitOperation(operation.Session{Origin: r.origin, Number: connection.Session}, compiled, requester{done: done, connection: connection})
 	r.unlockCore()
 }

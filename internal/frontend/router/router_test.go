@@ -42,7 +42,7 @@ func (l *echoLocal) Submit(session operation.Session, compiled command.Operation
 }
 
 // startRouters runs a router, a monitor and a transport for each node, until every link is reachable.
-func startRouters(t testing.TB, network *transporttest.Network, local Local, configure ...func(*Options)) []*Router {
+func startRouters(t testing.TB, network *transporttest.Network, local Local) []*Router {
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
@@ -59,9 +59,6 @@ func startRouters(t testing.TB, network *transporttest.Network, local Local, con
 		options := Options{
 			Cluster: cluster, Placement: nodeMap, Self: self, Transport: peerTransport, Monitor: monitor,
 			Locals: map[placement.PartitionID]Local{nodeMap.GetPartitions(self)[0]: local},
-		}
-		for _, change := range configure {
-			change(&options)
 		}
 		router := New(options)
 		router.LearnSlots(slotmap.DivideEvenly(nodeMap.GetPartitionIDs()))

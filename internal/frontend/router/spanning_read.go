@@ -8,7 +8,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/operation"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // An MGET or EXISTS on several partitions is a snapshot. Each partition first starts a watch of its keys, and the parts are
@@ -46,9 +45,7 @@ func (c *core) startSpanningRead(read *spanningRead) {
 
 func (c *core) startWatches(read *spanningRead) {
 	read.watch, read.awaitedCount = command.MinWatchID+command.WatchID(rand.Int64()), len(read.parts)
-	if version.GetActive() >= 2 {
-		read.watch |= command.WatchWithExpiryBounds
-	}
+	read.watch |= command.WatchWithExpiryBounds
 	for _, part := range read.parts {
 		part.Kind, part.Watch = command.KindStaleRead, read.watch
 		c.startRequest(read.session, c.deriveAwaitedTask(read, part))

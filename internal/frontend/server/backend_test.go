@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/feed"
 )
 
@@ -48,7 +49,7 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 	b.now = max(b.now+1, order.Timestamp(time.Now().UnixNano()))
 	state := b.state
 	if operation.Kind != command.KindWrite {
-		if reply, ok := command.Read(state, order.NewInstant(b.now), operation.Payload); string(reply) == command.ReplyLongScan {
+		if reply, ok := command.Read(state, formats.MaxCluster, order.NewInstant(b.now), operation.Payload); string(reply) == command.ReplyLongScan {
 			return command.ReadSnapshot(state, order.NewInstant(b.now), operation.Payload)
 		} else if ok {
 			return reply

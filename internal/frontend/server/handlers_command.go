@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -27,8 +28,17 @@ func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
 	return handleCommandSubcommand(c, arguments)
 }
 
+func (c *connection) isFromLaterVersion(spec *registry.Spec) bool {
+	return spec.MinClusterVersion > c.server.options.ClusterVersion.Get()
+}
+
+// listSpecs returns the commands of the node's cluster version.
+func (c *connection) listSpecs() []*registry.Spec {
+	return slices.DeleteFunc(command.ListSpecs(), c.isFromLaterVersion)
+}
+
 func (c *connection) handleCommandCount([][]byte) ([]byte, error) {
-	return resp.AppendInteger(nil, int64(len(command.ListSpecs()))), nil
+	return resp.AppendInteger(nil, int64(len(c.listSpecs()))), nil
 }
 
 func (c *connection) handleCommandGetKeys(arguments [][]byte) ([]byte, error) {
@@ -43,7 +53,7 @@ func (c *connection) handleCommandList(arguments [][]byte) ([]byte, error) {
 	if len(arguments) > 2 {
 		return nil, errSyntax
 	}
-	specs := command.ListSpecs()
+	specs := c.listSpecs()
 	reply := resp.AppendArrayHeader(nil, len(specs))
 	for _, spec := range specs {
 		reply = resp.AppendBulk(reply, spec.Name)
@@ -52,11 +62,15 @@ func (c *connection) handleCommandList(arguments [][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleCommandInfo(arguments [][]byte) ([]byte, error) {
-	specs := command.ListSpecs()
+	specs := c.listSpecs()
 	if len(arguments) > 2 {
 		specs = specs[:0]
 		for _, name := range arguments[2:] {
-			specs = append(specs, command.Lookup(name))
+			spec := command.Lookup(name)
+			if spec != nil && c.isFromLaterVersion(spec) {
+				spec = nil
+			}
+			specs = append(specs, spec)
 		}
 	}
 	// Repeated names make the reply far larger than the request. Growing it would allocate five times its size, outside the memoryBudget.

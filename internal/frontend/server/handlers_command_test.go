@@ -17,7 +17,7 @@ func TestLargeCommandInfoAllocatesItsReplyOnce(t *testing.T) {
 	for range 20 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		reply, err := new(connection).handleCommandInfo(arguments)
+		reply, err := (&connection{server: new(Server)}).handleCommandInfo(arguments)
 		runtime.ReadMemStats(&after)
 		testutil.RequireNoError(t, err)
 		replyBytes, allocatedBytes = len(reply), min(allocatedBytes, after.TotalAlloc-before.TotalAlloc)

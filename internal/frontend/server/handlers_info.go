@@ -59,7 +59,7 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
 			"onetrip_version:%s\nonetrip_commit:%s\nonetrip_min_cluster_version:%d\nonetrip_max_cluster_version:%d\nonetrip_cluster_version:%d\n",
 			redisVersion, os.Getpid(), time.Since(c.server.startTime)/time.Second, options.Cluster.Name, node.Site, node.Name,
-			build.Release, build.Commit, build.Min, build.Max, version.GetActive())},
+			build.Release, build.Commit, build.Min, build.Max, options.ClusterVersion.Get())},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\nblocked_clients:%d\n",
 			c.server.GetConnectionCount(), options.MaxConnectionCount, options.Waiters.GetWaiterCount())},
 		{"Memory", fmt.Sprintf("used_memory:%d\nmaxmemory:0\nmaxmemory_policy:noeviction\n", readHeapBytes())},

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -165,15 +164,12 @@ func TestOnlyClientWithoutHandshakeIsShownSeveralMasters(t *testing.T) {
 	sharded.connectClient().runScript("CLIENT SETNAME other => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
 	for _, handshake := range []string{"CLIENT SETINFO LIB-NAME other => OK", "HELLO 2 => ...", "CLIENT SETNAME ioredis-cluster(refresher) => OK"} {
 		client := sharded.connectClient()
-		testutil.SetClusterVersion(t, 1)
-		client.runScript(handshake, "CLUSTER INFO => ...cluster_size:2\r\n...")
-		testutil.SetClusterVersion(t, 2)
+		client.runScript(handshake)
 		client.runScript("CLUSTER SLOTS => [[0 16383 [127.0.0.1 800... []] [127.0.0.1 800... []]]]",
 			"CLUSTER NODES => ...master - 0 0 1 connected 0-16383\n...slave ... 0 0 1 connected\n")
 	}
 }
 
-// Before cluster version 2, its master depends on the source address, as at a node of the fourth release.
 func TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress(t *testing.T) {
 	server := &Server{}
 	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
@@ -186,34 +182,11 @@ func TestMasterOfUnnamedIoredisIsIndependentOfSourceAddress(t *testing.T) {
 		}
 		return len(masterIDs)
 	}
-	testutil.SetClusterVersion(t, 1)
-	if masterCount := countMasters(false); masterCount != 4 {
-		t.Errorf("in cluster version 1, 64 hosts are shown %d masters, expected 4", masterCount)
-	}
-	testutil.SetClusterVersion(t, 2)
 	for _, isShard := range []bool{true, false} {
 		if masterCount := countMasters(isShard); masterCount != 1 {
 			t.Errorf("with isShard %v, 64 hosts are shown %d masters, expected 1", isShard, masterCount)
 		}
 	}
-}
-
-func TestFinalizationKeepsMasterOfUnnamedIoredisAtClientAddress(t *testing.T) {
-	server := &Server{}
-	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
-	knownissue.ExpectFailure(t, func() error {
-		for hostIndex := range byte(64) {
-			client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)})}
-			client.identity.name = ioredisTopologyConnectionName
-			testutil.SetClusterVersion(t, 1)
-			expectedID := client.listMasters()[0].id
-			testutil.SetClusterVersion(t, 2)
-			if masterID := client.listMasters()[0].id; masterID != expectedID {
-				return fmt.Errorf("in cluster version 2, host %d is shown the master %s, expected %s as in version 1", hostIndex, masterID, expectedID)
-			}
-		}
-		return nil
-	})
 }
 
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {

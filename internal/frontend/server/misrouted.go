@@ -17,7 +17,7 @@ var (
 	watchLosingLibraries = []string{"ioredis", "Glide"}
 	// keyPrefixLibraries prefix only the keys of the commands that Redis has.
 	keyPrefixLibraries = []string{"ioredis", "node-redis"}
-	// singleMasterLibraries are the misroutingLibraries that the fourth release also shows one master. The others may have its topology.
+	// singleMasterLibraries are the misroutingLibraries that release 0.4.0 also shows one master. The others may still have its topology.
 	singleMasterLibraries = []string{"go-redis", "ioredis", "redis-py"}
 )
 
@@ -61,7 +61,7 @@ var errSeveralSlotsAtShard = errors.New("CROSSSLOT this command or transaction h
 // checkSlots returns an error if the client may have several masters, and the command or its open transaction names several slots.
 // A library routes it by its first key, and so to another node than a pipelined command on one of its other keys.
 func (c *connection) checkSlots(spec *registry.Spec, arguments [][]byte) error {
-	if !c.isShownSlotOwners() || spec.Class == registry.ClassConnection || !restrictsSlotOwners() || !c.server.view.Load().hasSeveralNodes {
+	if !c.isShownSlotOwners() || spec.Class == registry.ClassConnection || !c.server.view.Load().hasSeveralNodes {
 		return nil
 	}
 	slots := &slotSet{}

@@ -6,7 +6,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The server of startShardServer is at first the master of the key a, and the site's other node that of b.
@@ -51,8 +50,6 @@ func TestClientWithSeveralMastersIsRefusedCommandsOnSeveralSlots(t *testing.T) {
 	plain.connectClient().runScript("MGET a b => [1 1]")
 	sharded.connectClient().runScript("HELLO 2 => ...", "MGET a b => [1 1]")
 	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME other => OK", "MGET a b => [1 1]")
-	testutil.SetClusterVersion(t, 1)
-	client.runScript("MGET a b => [1 1]")
 }
 
 func TestShardAddressOfSoleNodeRunsOwnCommands(t *testing.T) {

@@ -170,7 +170,7 @@ func New(options Options) *Server {
 	s := &Server{
 		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit()), maxRoutedBytes: router.ComputeMaxConnectionBytes()},
 		options:        options,
-		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention, Scripts: new(command.ScriptCache)},
+		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention, Scripts: new(command.ScriptCache), ClusterVersion: options.ClusterVersion},
 		startTime:      time.Now(),
 		connections:    map[uint64]*connection{},
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A cluster client sends DBSIZE and SCAN to one master or to all, of a topology of any age, and a server cannot tell
@@ -40,7 +39,7 @@ func computeMasterSeed(client net.Addr) uint64 {
 // getMasterSeed gives all clients of ioredis one seed. It does not keep a transaction on the connection of its WATCH, and a
 // client's host may vary. This includes the client address, where it reloads a topology that a shard address has shown.
 func (c *connection) getMasterSeed() uint64 {
-	if c.hasLibraryName("ioredis") || c.isIoredisTopologyConnection() && restrictsSlotOwners() {
+	if c.hasLibraryName("ioredis") || c.isIoredisTopologyConnection() {
 		return 0
 	}
 	return c.masterSeed
@@ -63,15 +62,11 @@ func (c *connection) refreshView() *siteView {
 	return c.server.view.Load()
 }
 
-// isShownSlotOwners reports whether the connection is shown several masters, which checkSlots then makes safe. Before cluster
-// version 2, every node shows what the fourth release does, so that a client's topology changes only once.
+// isShownSlotOwners reports whether the connection is shown several masters, which checkSlots then makes safe.
 func (c *connection) isShownSlotOwners() bool {
 	hasHandshake := c.identity.libraryName != "" || c.identity.hasSentHello || c.isIoredisTopologyConnection()
-	return c.isShard && !c.misroutesCommands() && (!hasHandshake || !restrictsSlotOwners())
+	return c.isShard && !c.misroutesCommands() && !hasHandshake
 }
-
-// restrictsSlotOwners is also true without a membership, since the node may join a cluster of any version.
-func restrictsSlotOwners() bool { return version.GetActive() >= 2 || !version.IsActiveKnown() }
 
 // listMasters returns the topology for this connection. Unless hasOwnersTopology or isShownSlotOwners holds, it has one master, with the other
 // serving nodes as its replicas. Those are at their shard addresses if that is the only kind which the client is known to reach.

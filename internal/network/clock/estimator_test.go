@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -114,7 +115,7 @@ func (s *simulation) sendProbe(from, to config.NodeID, needsReply bool) {
 	}
 	s.probeCount++
 	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from), needsReply), codec.NewEncoder(nil)
-	serializeProbe(encoder, &outgoing)
+	serializeProbe(encoder, formats.MaxCluster, &outgoing)
 	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
 	s.nodes[to].inbox[from] = append(s.nodes[to].inbox[from], probeInFlight{encoded: encoder.GetBytes(), dueTime: dueTime})
 }
@@ -155,7 +156,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 		for inbox := &node.inbox[from]; len(*inbox) > 0 && (*inbox)[0].dueTime <= s.now; *inbox = (*inbox)[1:] {
 			var received probe
 			decoder := codec.NewDecoder((*inbox)[0].encoded)
-			serializeProbe(decoder, &received)
+			serializeProbe(decoder, formats.MaxCluster, &received)
 			testutil.RequireNoError(s.t, decoder.Finish())
 			node.receiveProbe(from, &received, s.readSystemClocks(id))
 			if received.needsReply {

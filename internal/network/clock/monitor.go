@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -232,7 +233,7 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 	outgoing := m.estimator.buildProbe(peer, m.readAllClocks(), needsReply)
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
-	serializeProbe(encoder, &outgoing)
+	serializeProbe(encoder, m.transport.GetClusterVersion(), &outgoing)
 	m.transport.Send(peer, transport.ChannelProbe, encoder.GetBytes())
 }
 
@@ -240,7 +241,7 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 func (m *Monitor) HandleProbe(from config.NodeID, payload []byte) {
 	var received probe
 	decoder := codec.NewDecoder(payload)
-	serializeProbe(decoder, &received)
+	serializeProbe(decoder, formats.MaxCluster, &received)
 	if err := decoder.Finish(); err != nil {
 		m.transport.ReportInvalidFrame(from, err)
 		return

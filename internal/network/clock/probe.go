@@ -7,7 +7,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
@@ -52,8 +51,8 @@ type probe struct {
 	heardSites knowledge.SiteSet
 }
 
-func serializeProbe(c *codec.Coder, p *probe) {
-	formats.Probe.Serialize(c, version.GetActive())
+func serializeProbe(c *codec.Coder, clusterVersion formats.Cluster, p *probe) {
+	formats.Probe.Serialize(c, clusterVersion)
 	codec.Fixed(c, &p.boot)
 	codec.Signed(c, &p.sendTime.monotonic, 0)
 	codec.Signed(c, &p.sendTime.wall, 0)

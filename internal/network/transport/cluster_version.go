@@ -36,18 +36,8 @@ func (t *Transport) getClusterVersions() ClusterVersions {
 	return own
 }
 
-// GetMaxPeerVersion returns the highest cluster version in the handshake of a link, which precedes the link's first frame.
-// It exceeds this node's own while its membership is from before a finalization.
-func (t *Transport) GetMaxPeerVersion() formats.Cluster {
-	return formats.Cluster(t.maxPeerVersion.Load())
-}
-
-// recordPeerVersion takes an accepted hello, and the ClusterVersions.Active of the other end.
-func (t *Transport) recordPeerVersion(request hello, peerVersion formats.Cluster) {
-	for previous := t.maxPeerVersion.Load(); !request.isStream && uint32(peerVersion) > previous; previous = t.maxPeerVersion.Load() {
-		t.maxPeerVersion.CompareAndSwap(previous, uint32(peerVersion))
-	}
-}
+// GetClusterVersion returns the cluster version whose formats this node writes.
+func (t *Transport) GetClusterVersion() formats.Cluster { return t.getClusterVersions().getWritten() }
 
 // checkClusterVersions refuses a link if one end writes formats that are too new or too old for the other. It refuses no stream,
 // since the membership that an outdated node fetches stops it with the remedy.

@@ -48,31 +48,6 @@ func TestLinkNeedsCommonClusterVersion(t *testing.T) {
 	}
 }
 
-func TestLinkTellsEachEndTheClusterVersionOfTheOther(t *testing.T) {
-	network := transporttest.NewNetwork(t, 2, 1, 0)
-	for _, test := range []struct {
-		activeVersions, expected [2]formats.Cluster // of the dialer and the acceptor
-		isStream                 bool
-	}{
-		{[2]formats.Cluster{2, 3}, [2]formats.Cluster{3, 2}, false},
-		{[2]formats.Cluster{3, 2}, [2]formats.Cluster{2, 3}, false},
-		{[2]formats.Cluster{2, 3}, [2]formats.Cluster{}, true},
-	} {
-		dialer, acceptor := newTestNode(network, 0), newTestNode(network, 1)
-		dialer.SetVersions(Versions{Cluster: ClusterVersions{Active: test.activeVersions[0]}})
-		acceptor.SetVersions(Versions{Cluster: ClusterVersions{Active: test.activeVersions[1]}})
-		dialed, accepted := net.Pipe()
-		go func() { _, _ = acceptor.answerHandshake(accepted) }() // The dialer gets the error too.
-		testutil.RequireNoError(t, dialer.sendHello(dialed, hello{
-			clusterName: acceptor.getCluster().Name, fromName: acceptor.getNodeName(0), toName: acceptor.getNodeName(1),
-			isStream: test.isStream, fromProcess: 1, clusterVersions: dialer.getClusterVersions(),
-		}))
-		if actual := [2]formats.Cluster{dialer.GetMaxPeerVersion(), acceptor.GetMaxPeerVersion()}; actual != test.expected {
-			t.Errorf("GetMaxPeerVersion is %v for %+v", actual, test)
-		}
-	}
-}
-
 func TestAnswerMayLackTheClusterVersionOrHaveAppendedFields(t *testing.T) {
 	for payload, expected := range map[string]handshakeAnswer{"\x00": {}, "\x02no": {refusal: "no"}, "\x00\x02later": {activeVersion: 2}} {
 		if actual, err := decodeKnownFields([]byte(payload), deserializeAnswer); err != nil || actual != expected {

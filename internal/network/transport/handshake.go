@@ -65,7 +65,7 @@ func decodeKnownFields[T any](payload []byte, serializeFields func(*codec.Coder,
 type handshakeAnswer struct {
 	// refusal is empty if the acceptor accepts the hello.
 	refusal string
-	// activeVersion is the acceptor's ClusterVersions.Active. It is zero in a refusal, and absent up to release 05be01f4.
+	// activeVersion is the acceptor's ClusterVersions.Active. It is zero in a refusal, and absent up to release 0.4.0. Only release 0.5.0 uses it.
 	activeVersion formats.Cluster
 }
 
@@ -174,9 +174,6 @@ func (t *Transport) sendHello(connection net.Conn, request hello) error {
 	if answer.refusal != "" {
 		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, answer.refusal)
 	}
-	if err == nil {
-		t.recordPeerVersion(request, answer.activeVersion)
-	}
 	return err
 }
 
@@ -221,9 +218,6 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 	id, err := t.findCaller(request.fromName, request.isStream)
 	if err == nil && !request.isStream && t.membership.Load().peers[id].processes.isRefused(request.fromProcess) {
 		err = errDuplicate
-	}
-	if err == nil {
-		t.recordPeerVersion(request, request.clusterVersions.Active)
 	}
 	return caller{connection: connection, id: id, process: request.fromProcess, isStream: request.isStream}, err
 }

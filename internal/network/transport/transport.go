@@ -83,8 +83,6 @@ type Transport struct {
 	isServing       bool
 	bootstrap       atomic.Uint64
 	versions        atomic.Pointer[Versions]
-	// maxPeerVersion is the result of GetMaxPeerVersion.
-	maxPeerVersion atomic.Uint32
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)

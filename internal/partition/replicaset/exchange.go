@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // This file carries the exchange messages of transactions across partitions. An input is the same at every replica that
@@ -18,8 +17,8 @@ import (
 // exchangeHeader precedes the message in a frame.
 type exchangeHeader struct{ sender, receiver placement.PartitionID }
 
-func serializeExchangeHeader(c *codec.Coder, h *exchangeHeader) {
-	formats.ExchangeMessage.Serialize(c, version.GetActive())
+func serializeExchangeHeader(c *codec.Coder, clusterVersion formats.Cluster, h *exchangeHeader) {
+	formats.ExchangeMessage.Serialize(c, clusterVersion)
 	codec.Unsigned(c, &h.sender)
 	codec.Unsigned(c, &h.receiver)
 }
@@ -36,7 +35,7 @@ func (s *Set) sendExchange(h exchangeHeader, site knowledge.Site, message []byte
 		return s.deliverExchange(h, site, bytes.Clone(message))
 	}
 	encoder := codec.NewEncoder(make([]byte, 0, maxHeaderBytes+len(message)))
-	serializeExchangeHeader(encoder, &h)
+	serializeExchangeHeader(encoder, s.Views.ClusterVersion.Get(), &h)
 	wasSent := s.Transport.Send(node, transport.ChannelExchange, append(encoder.GetBytes(), message...))
 	if !wasSent {
 		s.Transport.Connect(node)
@@ -56,7 +55,7 @@ func (s *Set) deliverExchange(h exchangeHeader, senderSite knowledge.Site, messa
 func (s *Set) ReceiveExchangeFrame(from config.NodeID, frame []byte) {
 	var h exchangeHeader
 	decoder := codec.NewDecoder(frame)
-	serializeExchangeHeader(decoder, &h)
+	serializeExchangeHeader(decoder, formats.MaxCluster, &h)
 	if message := decoder.GetBytes(); len(message) > 0 {
 		s.deliverExchange(h, s.Views.GetCluster().GetSite(from), message)
 	} else if err := decoder.Finish(); err != nil {

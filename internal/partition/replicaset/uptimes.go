@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // A transaction or a slot move gives a partition provisional deadlines whose start is on a node that it does not probe.
@@ -43,7 +42,7 @@ func (m siteMonitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order
 		return m.ConfirmReportedBounds(ctx, reports)
 	})
 	return func(start order.Uptime) order.Timestamp {
-		if measureAge(start) > 0 || version.GetActive() < 2 {
+		if measureAge(start) > 0 {
 			return confirmOwn()(start)
 		}
 		hasProcess := func(report clock.UptimeReport) bool { return report.Process == start.Process }

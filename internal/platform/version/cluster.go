@@ -65,28 +65,3 @@ func (a *Active) Raise(stored formats.Cluster) {
 		a.raised.CompareAndSwap(previous, uint32(stored))
 	}
 }
-
-// activated is the highest argument of Activate. A process runs one node.
-var activated atomic.Uint32
-
-// GetActive returns the cluster version whose formats this process writes, and whose commands it accepts. It differs
-// between nodes while a finalization spreads, so the execution of a proposal must not depend on it.
-func GetActive() formats.Cluster {
-	return cmp.Or(formats.Cluster(activated.Load()), formats.MinCluster)
-}
-
-// IsActiveKnown reports whether GetActive has the cluster version of a membership. Until then it has formats.MinCluster.
-func IsActiveKnown() bool { return activated.Load() != 0 }
-
-// Activate raises the result of GetActive to the cluster version of a stored membership.
-func Activate(stored formats.Cluster) {
-	if uint32(stored) > activated.Load() {
-		activated.Store(uint32(stored))
-	}
-}
-
-// Override sets the result of GetActive for a test, and returns the function that restores it.
-func Override(clusterVersion formats.Cluster) (restore func()) {
-	previous := activated.Swap(uint32(clusterVersion))
-	return func() { activated.Store(previous) }
-}

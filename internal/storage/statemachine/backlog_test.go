@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -93,7 +94,7 @@ func TestRewriteLimitAppliesExceptInLogOfRelease(t *testing.T) {
 	}{{maxCount + 1, 0, true}, {maxCount, maxCount, true}, {maxCount + 1, maxCount + 1, false}} {
 		operation := compileLines(t, append(formatLines("EXPIRE {k}%d 1000", test.keyCount), "PERSIST {k}0", "STRLEN {k}30")...)
 		if test.isTimeBounded {
-			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(d.position.Timestamp), operation.Payload)
 		}
 		d.position.Timestamp++
 		reply, _ := d.Execute(d.position, operation.Keys, operation.Payload, true)

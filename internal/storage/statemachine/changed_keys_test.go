@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -21,7 +22,7 @@ func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot
 		for _, line := range lines {
 			source.index++
 			operation := compileLine(t, line)
-			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
 			source.Execute(getPosition(source.index), operation.Keys, operation.Payload, false)
 		}
 		source.Checkpoint(getPosition(source.index), nil)
@@ -63,7 +64,7 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	position := getPosition(source.index + 1)
 	executeAt := func(wallTime time.Duration, operation command.Operation) {
 		position.Epoch++ // A raised bound holds from the next epoch.
-		payload, _ := command.AddTimeBounds(order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
+		payload, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
 		source.Execute(position, operation.Keys, payload, false)
 		source.Checkpoint(position, nil)
 	}
@@ -77,7 +78,7 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	older := takeSnapshot(nil)
 	executeAt(24*time.Hour, compileLine(t, "ONCE reused SET show 5"))
 	expired := rowformat.TokenLifetime{CreatedAt: (24 * time.Hour).Milliseconds(), Deadline: (25 * time.Hour).Milliseconds()}
-	raise, _ := command.CompileTokenBound([]rowformat.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
+	raise, _ := command.CompileTokenBound(formats.MaxCluster, []rowformat.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
 	executeAt(26*time.Hour, raise)
 	executeAt(2*time.Hour, compileLine(t, "ONCE reused INCR show"))
 	takeSnapshot(older)

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -73,7 +74,7 @@ func generateProposals(t *testing.T, random *rand.Rand, count int) (proposals []
 		}
 		for _, operation := range operations {
 			position.Timestamp = position.Timestamp.Add(time.Millisecond)
-			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(position.Timestamp), operation.Payload)
 			reply, undeclared, _ := command.Execute(reference, position, operation.Keys, operation.Payload, true)
 			proposals = append(proposals, generatedProposal{operation, position, string(reply), undeclared})
 		}
@@ -127,7 +128,7 @@ func runSideEffect(t *testing.T, random *rand.Rand, m *Machine, reference *comma
 	case 4:
 		read, now := compileLine(t, expandTemplate(random, random.IntN(8), "MGET @ @ &")), order.NewInstant(other.position.Timestamp)
 		actual, _ := m.Read(now, read.Payload)
-		if expected, _ := command.Read(reference, now, read.Payload); string(actual) != string(expected) {
+		if expected, _ := command.Read(reference, formats.MaxCluster, now, read.Payload); string(actual) != string(expected) {
 			t.Fatalf("a read replied %.80q, expected %.80q", actual, expected)
 		}
 	case 5:

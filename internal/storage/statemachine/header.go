@@ -6,7 +6,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // header describes the rows of a store or a snapshot. It is written atomically with them.
@@ -17,7 +16,7 @@ type header struct {
 }
 
 func (h *header) serializeFields(c *codec.Coder) {
-	formats.CheckpointHeader.Serialize(c, clusterversion.GetActive())
+	formats.CheckpointHeader.Serialize(c, formats.MinCluster)
 	codec.Unsigned(c, &h.Position.Epoch)
 	codec.Signed(c, &h.Position.Timestamp, 0)
 	codec.Signed(c, &h.keyCount, 0)

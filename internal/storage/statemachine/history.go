@@ -4,7 +4,6 @@ import (
 	"bytes"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/changehistory"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -34,7 +33,6 @@ func (m *Machine) recordHistory(position order.Position) {
 	if m.history.lateExecutions = nil; !m.history.IsLeased() {
 		return
 	}
-	recordsPatches := clusterversion.GetActive() >= 2 // The history is local, and a follower of release 05be01f4 cannot read them.
 	m.history.AddCheckpoint(m.checkpoint.Position, position, m.feed.CompletePosition, func(visit func(*changehistory.Change)) {
 		j, firstPosition := &m.overlay.journal, m.checkpoint.Position.GetNext()
 		latePosition := firstPosition
@@ -54,9 +52,8 @@ func (m *Machine) recordHistory(position order.Position) {
 				recorded.Position = latePosition
 			}
 			recorded.StorageKey, recorded.Value, recorded.LargeValue = c.getKey(), c.getVersion().value, j.log.trimLargeValue(entry.number)
-			if recorded.KeptTailLength = 0; recordsPatches {
-				m.reduceToPatch(&recorded.RowChange, entry.number)
-			}
+			recorded.KeptTailLength = 0
+			m.reduceToPatch(&recorded.RowChange, entry.number)
 			visit(&recorded)
 		}
 	})

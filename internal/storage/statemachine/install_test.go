@@ -12,7 +12,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -25,7 +24,7 @@ func TestOnlyErrorsOfTheLocalDiskAreStagingErrors(t *testing.T) {
 	stream, _ := history{{key: "a"}}.exportState(t, 1)
 	var unordered bytes.Buffer
 	writer := frameWriter{output: &unordered}
-	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(clusterversion.GetActive())))
+	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(formats.MinCluster)))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), m.checkpoint.encodeFields()...))
 	writer.writeFrame(writer.writeFrame(appendRow(appendRow(append(frame, frameOfRows), []byte("b"), nil), []byte("a"), nil)))
 	for name, invalid := range map[string][]byte{"truncated": stream[:len(stream)-1], "unordered": unordered.Bytes()} {

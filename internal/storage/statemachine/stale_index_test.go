@@ -48,7 +48,7 @@ func TestDeletedIndexRowStaysDeletedAfterAFlush(t *testing.T) {
 	}
 }
 
-func TestSweepRemovesOnlyStaleIndexRowsAndOnlyAfterTheFinalization(t *testing.T) {
+func TestSweepRemovesOnlyStaleIndexRows(t *testing.T) {
 	const validRowCount = maxExaminedRows + 3
 	d := openDriver(t)
 	var staleRows []store.Write
@@ -65,10 +65,6 @@ func TestSweepRemovesOnlyStaleIndexRowsAndOnlyAfterTheFinalization(t *testing.T)
 	}
 	d.applyChanges()
 
-	t.Run("before the finalization", func(t *testing.T) {
-		testutil.SetClusterVersion(t, 1)
-		d.runSweeps(3, 100)
-	})
 	d.requireIndexRowCount(validRowCount + 2)
 
 	operations := append(d.CollectExpired(d.position.Timestamp, allSlots, 100), d.CollectExpired(d.position.Timestamp, allSlots, 100)...)

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // steppedDriver proposes with the time bounds of a site that has unixOffset and hasPendingStep, and sweeps slots.
@@ -25,7 +26,7 @@ func (d *steppedDriver) getInterval() order.Interval {
 }
 
 func (d *steppedDriver) proposeOperation(operation command.Operation) {
-	operation.Payload, _ = command.AddTimeBounds(d.getInterval(), operation.Payload)
+	operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, d.getInterval(), operation.Payload)
 	if reply := d.executeOperation(operation); reply == "" || reply[0] == '-' {
 		d.t.Fatalf("the proposal replied %q, expected a result", reply)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -107,7 +108,7 @@ func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
 	d, _ := newHookedDriver(t, smallLimits)
 	executeTimeBounded := func(operations ...command.Operation) {
 		for _, operation := range operations {
-			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(d.position.Timestamp), operation.Payload)
 			operation.Payload[0] = 7 << 4 // This payload version stores an unbound refund, which needs the tombstone.
 			d.executeOperation(operation)
 		}

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
-	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
@@ -18,9 +17,6 @@ const maxExaminedRows, maxExaminedBytes, maxRepairs = 4096, 4 << 20, 256
 
 // collectRepairs continues both passes.
 func (s *sweepState) collectRepairs() []command.Operation {
-	if clusterversion.GetActive() < 2 {
-		return nil
-	}
 	return slices.Concat(
 		s.continuePass(rowformat.RowRecord, func(row rowformat.Row) (command.Operation, bool) {
 			needsRebase := s.rebaseTarget.needsRebase(row)

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -37,7 +38,7 @@ func measureTokenStorage(b *testing.B, d *driver, isTimeBounded bool) {
 	token := template.Payload[strings.Index(string(template.Payload), placeholder):]
 	execute := func(operation command.Operation) {
 		if d.position.Timestamp++; isTimeBounded {
-			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(d.position.Timestamp), operation.Payload)
 		}
 		d.Execute(d.position, operation.Keys, operation.Payload, false)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -74,7 +75,9 @@ func TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead(t *testing.T) {
 	segmentEnd := time.Duration(order.ConvertTimestamp(firstTime.Add(longTokenRetention))|segmentMask) * time.Millisecond
 	requireSinglePayment(t, segmentEnd-time.Duration(firstTime)-clockTestRetention-time.Second, func(t *testing.T, skew time.Duration) *driver {
 		directory := t.TempDir()
-		testutil.SetClusterVersion(t, 1)
+		currentFormat := formats.TokenManifest
+		formats.TokenManifest = formats.New("token manifest of cluster version 1", 1, 1)
+		defer func() { formats.TokenManifest = currentFormat }()
 		m, _, err := Open(directory, Options{})
 		testutil.RequireNoError(t, err)
 		earlier := &driver{m, t, order.Position{Epoch: 1, Timestamp: firstTime}}
@@ -83,7 +86,7 @@ func TestLongTokenOfClusterVersion1SurvivesRebootWithClocksAhead(t *testing.T) {
 		earlier.storeShortToken()
 		testutil.RequireNoError(t, m.Close())
 
-		testutil.SetClusterVersion(t, 2)
+		formats.TokenManifest = currentFormat
 		m, _, err = Open(directory, Options{})
 		testutil.RequireNoError(t, err)
 		d := newDriver(t, m)

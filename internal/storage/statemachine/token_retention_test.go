@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -15,7 +16,7 @@ const longTokenRetention = 24 * time.Hour
 
 // storeOperation executes operation as of the driver's position, and waits until the store has its rows.
 func (d *driver) storeOperation(operation command.Operation) (reply string) {
-	operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+	operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(d.position.Timestamp), operation.Payload)
 	reply = d.executeOperation(operation)
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -57,7 +58,7 @@ func (d *tokenDriver) advanceTime(duration time.Duration) {
 func (d *tokenDriver) proposeOperation(operation command.Operation, err error) string {
 	testutil.RequireNoError(d.t, err)
 	d.advanceTime(time.Millisecond)
-	operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+	operation.Payload, _ = command.AddTimeBounds(formats.MaxCluster, order.NewInstant(d.position.Timestamp), operation.Payload)
 	reply, _, _ := command.Execute(d.model, d.position, operation.Keys, operation.Payload, true)
 	d.log = append(d.log, loggedProposal{d.position, operation, string(reply)})
 	d.executeProposal(d.log[len(d.log)-1])

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	clusterversion "github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -103,7 +102,7 @@ func (w *frameWriter) writeBatches(batches []changeBatch) {
 // the output of the receiver's TransferBase. After an error the caller must close it.
 func (s *Snapshot) WriteThrottled(output io.Writer, hashInput io.Reader, throttle func(byteCount int)) error {
 	writer := frameWriter{output: output}
-	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(clusterversion.GetActive())))
+	writer.writeBytes(append([]byte(streamMagic), formats.SnapshotStream.SelectVersion(formats.MinCluster)))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
 	base, keptBytes, encoded := newBaseMatcher(hashInput), 0, []byte(nil)
 	frame = append(frame, frameOfRows)

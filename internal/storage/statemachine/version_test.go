@@ -7,12 +7,13 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
 func TestUndecodablePayloadStopsTheMachine(t *testing.T) {
 	unknown := []byte{15 << 4, 0}
-	timeBounded, _ := command.AddTimeBounds(order.NewInstant(1), unknown)
+	timeBounded, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(1), unknown)
 	unknownOpcode, unknownOption, truncated := []byte("\x20\x7e"), []byte("\x20\x15\x80\x80\x80\x40\x01k\x01v"), []byte("\x20\x14\x01k")
 	for index, payload := range slices.Repeat([][]byte{unknown, timeBounded, unknownOpcode, unknownOption, truncated}, 2) {
 		results := make(chan error)

@@ -13,7 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -48,7 +47,7 @@ func (s *segment) buildKey() []byte {
 }
 
 func (s *segment) buildWrite() Write {
-	formatVersion := formats.TokenManifest.SelectVersion(version.GetActive())
+	formatVersion := formats.TokenManifest.SelectVersion(formats.MinCluster)
 	if s.isEstimated { // A later format would state the estimate as exact.
 		formatVersion = formats.TokenManifest.SelectVersion(1)
 	}

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -112,13 +111,5 @@ func TestRepeatedBackupCutHasAPrefixOfUnrelatedWrites(t *testing.T) {
 			return values, err
 		}
 		testutil.RequireNoError(t, p.checkCutsHavePrefixes(readCutDuringTransaction, p.Sites[0][0], p.Sites[0][0]))
-	})
-}
-
-func TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1(t *testing.T) {
-	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		p.bootstrapWithVersion(1)
-		p.restartSecondPartition(350 * time.Millisecond)
-		knownissue.ExpectFailure(t, func() error { return p.checkCutsHavePrefixes(readNewCut, p.Sites[0][0], p.Sites[0][0]) })
 	})
 }

@@ -16,7 +16,6 @@ import (
 // startClusterBeforeFinalization leaves a ready cluster at formats.MinCluster, whose binaries support formats.MaxCluster.
 func (p procedure) startClusterBeforeFinalization() {
 	p.t.Helper()
-	testutil.SetClusterVersion(p.t, 0)
 	for _, m := range p.ListMachines() {
 		m.ClusterVersions = buildRange(formats.MinCluster)
 	}

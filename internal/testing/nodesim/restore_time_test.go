@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
-	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -147,15 +146,4 @@ func TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testin
 			})
 		})
 	}
-}
-
-// No node compares the clocks of the partitions, so partition 1 dates the first write 2 s late.
-func TestRestoreToATimeHasAPrefixOfUnrelatedWritesUnderClusterVersion1(t *testing.T) {
-	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		p.bootstrapWithVersion(formats.FirstCluster)
-		for _, key := range storedKeys {
-			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
-		}
-		knownissue.ExpectFailure(t, func() error { return p.checkRestoreWithClocksAhead(p.Sites[0][0], 2*time.Second) })
-	})
 }

@@ -87,7 +87,6 @@ func requireRestoreRefusal(t *testing.T, writeKeys func(procedure, *Machine)) {
 		for _, wiped := range p.ListMachines() {
 			wiped.Wipe()
 		}
-		time.Sleep(settlingDuration) // The killed processes share the active cluster version until they exit.
 		p.bootstrapWithVersion(formats.FirstCluster)
 		_, err = backup.RestoreBackup(t.Context(), options, directory)
 		p.requireError(err, "the backup needs cluster version 2, and the cluster has 1; upgrade every node")

@@ -73,7 +73,6 @@ func (p procedure) restoreCounters(directory string) (counts [2]int) {
 }
 
 func (p procedure) bootstrapWithVersion(clusterVersion formats.Cluster) {
-	testutil.SetClusterVersion(p.t, clusterVersion)
 	for _, m := range p.ListMachines() {
 		m.ClusterVersions = buildRange(clusterVersion)
 	}
@@ -170,28 +169,6 @@ func TestSalvageHasLastAcknowledgedWriteOfIntactPartition(t *testing.T) {
 		if count := p.restoreCounters(directory)[0]; count != expectedCount {
 			t.Errorf("the salvage has %d increments of %s; expected all %d acknowledged ones", count, counterKeys[0], expectedCount)
 		}
-	})
-}
-
-// The log has no inputs under cluster version 1, so the salvage has the write only if a store flush precedes the crash.
-func TestSalvageHasWriteBehindATransactionUnderClusterVersion1(t *testing.T) {
-	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		p.bootstrapWithVersion(formats.FirstCluster)
-		time.Sleep(storeFlushDuration)
-		p.stopLastSite()
-		m := p.Sites[0][0]
-		p.incrementCounters(m, 1)
-		p.requireFirstReply(m, "2", "INCR", counterKeys[0])
-		p.crashAndWipeSecondPartition()
-		directory, _, err := p.runSalvage(m, true)
-		testutil.RequireNoError(t, err)
-		count := p.restoreCounters(directory)[0]
-		knownissue.ExpectIntermittentFailure(t, func() error {
-			if count != 2 {
-				return fmt.Errorf("the salvage has the value %d for %s; expected the acknowledged 2", count, counterKeys[0])
-			}
-			return nil
-		})
 	})
 }
 

@@ -164,25 +164,6 @@ func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
 	requireTokenSurvives(t, procedure.resumeRestoreWithSkew)
 }
 
-func TestResumedRestoreKeepsTokenAfterAJumpUnderClusterVersion1(t *testing.T) {
-	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
-	for name, skew := range map[string]time.Duration{"right clocks": 0, "clocks ahead": clockStep} {
-		t.Run(name, func(t *testing.T) {
-			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-				p.bootstrapWithVersion(formats.FirstCluster)
-				p.requireFirstReply(p.Sites[0][0], "-2", payment...)
-				p.resumeRestoreWithSkew(skew)
-				p.waitForReply(p.Sites[0][0], "-2", "GET", "wallet")
-				if skew == 0 {
-					p.requireFirstReply(p.Sites[0][0], "-2", payment...)
-					return
-				}
-				knownissue.ExpectFailure(t, func() error { return p.checkReply("-2", "-4", payment...) })
-			})
-		})
-	}
-}
-
 func TestResumedRestoreKeepsTokenAfterAcceptTimeAtAStandby(t *testing.T) {
 	const retention = 2 * time.Minute
 	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}

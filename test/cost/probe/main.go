@@ -19,7 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/formats"
-	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 const (
@@ -65,7 +64,7 @@ func runCommands(state command.State, now order.Timestamp, commands [][][]byte, 
 	if err != nil {
 		return nil, err
 	}
-	payload, _ := command.AddTimeBounds(order.NewInstant(now), operation.Payload)
+	payload, _ := command.AddTimeBounds(formats.MaxCluster, order.NewInstant(now), operation.Payload)
 	for keys := operation.Keys; ; {
 		reply, undeclared, err := command.Execute(state, order.Position{Epoch: 1, Timestamp: now}, keys, payload, true)
 		if requireNoError(err); undeclared == nil {
@@ -110,7 +109,6 @@ func main() {
 	pattern := flag.String("run", "", "selects the requests whose name matches this regular expression")
 	shardIndex, shardCount := flag.Int("shard", 0, "the index of this process"), flag.Int("shards", 1, "the number of processes")
 	flag.Parse()
-	version.Activate(formats.MaxCluster)
 	selection, state := regexp.MustCompile(*pattern), frozenState{buildState()}
 	addWideKeys(state.State)
 	if countBlocks() == 0 {
