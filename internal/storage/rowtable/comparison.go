@@ -28,8 +28,8 @@ func (s *slotSet) removeSlot(slotIndex int) {
 // MatchesRow reports whether Get would return value and exists, or would not know key. It does not delay the row's eviction.
 func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
 	hash := t.hashKey(key)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.Readers.Lock()
+	defer t.Readers.Unlock()
 	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
 		return !exists || !t.isKnownAbsentLocked(key)
@@ -76,8 +76,8 @@ func (t *Table) ListUnmatchedKeys() iter.Seq[[]byte] {
 
 // visitPage calls visit, under the mutex, with the page of the tag cursor modulo tagCount. It returns the first cursor of the next page.
 func (t *Table) visitPage(cursor uint64, visit func(*page)) (nextCursor uint64) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.Readers.Lock()
+	defer t.Readers.Unlock()
 	p := t.index.getPage(tag(cursor % tagCount))
 	visit(p)
 	return (cursor | (tagCount>>p.depth - 1)) + 1

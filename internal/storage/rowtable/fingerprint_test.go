@@ -1,49 +1,19 @@
 package rowtable
 
 import (
-	"math/rand/v2"
 	"strconv"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/fingerprint"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
-
-func TestFingerprintSetMatchesMultiset(t *testing.T) {
-	// The masks give duplicates, clusters at both ends of a shard, and shards outside the Go heap.
-	for _, mask := range []uint64{0xff, 0xff00_0000, 0x0100_0000_ffff_ffff} {
-		var set fingerprintSet
-		var lock writerLock
-		var added []ownerHash
-		counts, random := map[ownerHash]int{}, rand.New(rand.NewPCG(1, mask))
-		for range 20_000 {
-			hash := ownerHash(random.Uint64()&mask | 1)
-			if set.containsHash(hash) != (counts[hash] > 0) {
-				t.Fatalf("containsHash(%x) is wrong with %d copies", hash, counts[hash])
-			}
-			set.addHash(hash, &lock)
-			added, counts[hash] = append(added, hash), counts[hash]+1
-			if index := random.IntN(2 * len(added)); index < len(added) {
-				set.removeHash(added[index], &lock)
-				if counts[added[index]] < maxCopyCount {
-					counts[added[index]]--
-				}
-				added[index], added = added[len(added)-1], added[:len(added)-1]
-			}
-		}
-		for hash, count := range counts {
-			if set.containsHash(hash) != (count > 0) {
-				t.Fatalf("containsHash(%x) is wrong with %d copies", hash, count)
-			}
-		}
-		set.clearHashes(&lock)
-	}
-}
 
 // findCollidingKeys returns two keys with the same shard and fingerprint.
 func findCollidingKeys() (first, second string) {
-	indexes := map[ownerHash]int32{}
+	indexes := map[fingerprint.Hash]int32{}
 	for index := 0; ; index++ {
-		bits := hashOwner([]byte(strconv.Itoa(index))) &^ (1<<(64-shardBits) - 1<<32)
+		bits := fingerprint.HashOwner([]byte(strconv.Itoa(index))) & fingerprint.SignificantBits
 		if previous, exists := indexes[bits]; exists {
 			return strconv.Itoa(int(previous)), strconv.Itoa(index)
 		}
@@ -58,7 +28,7 @@ func TestCollidingKeyNeverHidesAnEvictedRow(t *testing.T) {
 	writeColliding := func(description string, write Write, wasStored bool) {
 		t.Helper()
 		write.Key = colliding
-		table.Apply([]Write{write}, func(string) uint32 { return codec.SelectFlag(wasStored, UnknownSize) })
+		table.Apply([]Write{write}, func(string) uint32 { return codec.SelectFlag(wasStored, sortedrun.UnknownSize) })
 		if _, _, isKnown := table.Get(nil, []byte(evicted)); isKnown {
 			t.Fatalf("the evicted row is reported as absent after %s", description)
 		}
@@ -71,6 +41,6 @@ func TestCollidingKeyNeverHidesAnEvictedRow(t *testing.T) {
 	writeColliding("an eviction", Write{Value: oversized}, true)
 	writeColliding("the deletion of an evicted row", Write{IsDeleted: true}, true)
 	if applyWrites(table, []Write{{Key: evicted, IsDeleted: true}}); !table.IsComplete() {
-		t.Fatalf("%d fingerprints remain after the deletion of every row", table.evicted.count)
+		t.Fatalf("%d fingerprints remain after the deletion of every row", table.evicted.GetCount())
 	}
 }

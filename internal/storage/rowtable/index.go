@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/platform/offheap"
+	"github.com/vurelia/onetrip/internal/platform/spinlock"
 )
 
 const (
@@ -84,7 +86,7 @@ type index struct {
 	pageCount int
 
 	// Pages past the first are allocated from slabs.
-	slabs      []mapping
+	slabs      []offheap.Mapping
 	slabMemory []byte // the unused end of the last slab
 	spare      *page  // the last page that was split
 }
@@ -100,8 +102,8 @@ func (x *index) allocatePage(depth int) *page {
 		return &page{slots: spare.slots, depth: depth}
 	}
 	if len(x.slabMemory) == 0 {
-		slab := mapMemory(hugePageSize, len(x.slabs) > 0)
-		x.slabs, x.slabMemory = append(x.slabs, slab), slab.memory
+		slab := offheap.Map(offheap.HugePageSize, len(x.slabs) > 0)
+		x.slabs, x.slabMemory = append(x.slabs, slab), slab.Memory
 	}
 	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&x.slabMemory[0])), pageSlotCount)
 	x.slabMemory = x.slabMemory[pageBytes:]
@@ -124,8 +126,8 @@ func (x *index) getPage(t tag) *page { return x.directory[t>>(tagBits-x.depth)] 
 func (x *index) getSize() int64 { return int64(x.pageCount) * pageBytes }
 
 // splitPage replaces the page of t by two. It excludes the readers only to publish them.
-func (x *index) splitPage(t tag, lock *writerLock) {
-	lock.admitReaders()
+func (x *index) splitPage(t tag, lock *spinlock.WriterLock) {
+	lock.AdmitReaders()
 	full := x.getPage(t)
 	halves := [2]*page{x.allocatePage(full.depth + 1), x.allocatePage(full.depth + 1)}
 	for slotIndex := range pageSlotCount {
@@ -148,7 +150,7 @@ func (x *index) splitPage(t tag, lock *writerLock) {
 	entryCount := 1 << (depth - full.depth)
 	firstEntry := int(t>>(tagBits-full.depth)) * entryCount
 
-	lock.excludeReaders()
+	lock.ExcludeReaders()
 	for offset := range entryCount {
 		directory[firstEntry+offset] = halves[2*offset/entryCount]
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/platform/offheap"
 )
 
 func TestPreallocatedSegmentsStayWithinLimitAndAreReleased(t *testing.T) {
@@ -13,7 +15,7 @@ func TestPreallocatedSegmentsStayWithinLimitAndAreReleased(t *testing.T) {
 		for index := range rowCount {
 			key := strconv.Itoa(index)
 			table.LoadRows([]Write{{Key: key, Value: formatValue(key, valueSize)}})
-			if size := table.GetSize() + int64(table.preallocated.count)*hugePageSize; size > limitBytes {
+			if size := table.GetSize() + int64(table.preallocated.count)*offheap.HugePageSize; size > limitBytes {
 				t.Fatalf("the table and its pool take %d bytes; expected at most %d", size, limitBytes)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/fingerprint"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
@@ -22,7 +23,7 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 		for offset, r := range group {
 			hashes[offset] = keyHash(r.Hash)
 		}
-		t.mutex.Lock()
+		t.Readers.Lock()
 		slotIndexes := t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].Key })
 		for offset, r := range group {
 			if value, exists, isKnown := t.findValueLocked(keyHash(r.Hash), r.Key, int(slotIndexes[offset])); isKnown && len(value) <= maxOverwrittenValueSize {
@@ -30,24 +31,24 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 				r.Value, r.Exists, r.IsResolved = slices.Clip(buffer[len(buffer)-len(value):]), exists, true
 			}
 		}
-		t.mutex.Unlock()
+		t.Readers.Unlock()
 	}
 	return buffer
 }
 
 // MayHaveEvicted reports false only if Get knows every record that keys declare. It reads only fingerprints.
 func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
-	var hashes [prefetchCount]ownerHash
+	var hashes [prefetchCount]fingerprint.Hash
 	isFound := !t.hasAllKeys.Load()
 	for ; len(keys) > 0 && !isFound; keys = keys[min(len(keys), prefetchCount):] {
 		group := hashes[:min(len(keys), prefetchCount)]
-		t.mutex.Lock()
+		t.Readers.Lock()
 		for index := range group {
-			group[index] = hashDeclaredKey(keys[index])
-			t.evicted.prefetchSlot(group[index])
+			group[index] = fingerprint.HashDeclaredKey(keys[index])
+			t.evicted.PrefetchSlot(group[index])
 		}
-		isFound = slices.ContainsFunc(group, t.evicted.containsHash)
-		t.mutex.Unlock()
+		isFound = slices.ContainsFunc(group, t.evicted.ContainsHash)
+		t.Readers.Unlock()
 	}
 	return isFound
 }
@@ -66,8 +67,8 @@ func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) (s
 		if slotIndexes[index] = uint16(slotIndex); s != emptySlot {
 			r := t.getRow(s.getAddress())
 			cacheline.PrefetchSlice(r[:min(typicalRowSize, len(r))])
-		} else if t.evicted.count > 0 {
-			t.evicted.prefetchSlot(hashOwner(getKey(index)))
+		} else if t.evicted.GetCount() > 0 {
+			t.evicted.PrefetchSlot(fingerprint.HashOwner(getKey(index)))
 		}
 	}
 	return slotIndexes

@@ -1,5 +1,7 @@
 package rowtable
 
+import "github.com/vurelia/onetrip/internal/storage/fingerprint"
+
 // Segments are compacted while the live bytes are less than this many times the dead ones. At the
 // size limit, the table spends more copying, and the most to avoid its first eviction.
 const (
@@ -21,7 +23,7 @@ const (
 func (t *Table) reclaimSegments() {
 	// Get may set usedBit again at any time, so the segments opened from here on get no second chance.
 	lastSequence := t.arena.openedCount
-	t.admitReaders()
+	t.AdmitReaders()
 	for {
 		// The index and the fingerprints never shrink, so the segments keep a quarter of a lowered limit.
 		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/4, int64(liveToDeadRatio)
@@ -74,11 +76,11 @@ func (t *Table) drainSegment(drained *segment, policy retention) {
 	for offset := 0; offset < drained.writtenBytes; {
 		rowCount := 0
 		for offset < drained.writtenBytes && rowCount < prefetchCount {
-			r := row(drained.memory[offset:])
+			r := row(drained.Memory[offset:])
 			if !r.isDead() {
 				hashes[rowCount], addresses[rowCount] = t.hashKey(r.getKey()), drained.getAddress(offset)
 				if rowCount++; policy != retainAll {
-					t.evicted.prefetchSlot(hashOwner(r.getKey()))
+					t.evicted.PrefetchSlot(fingerprint.HashOwner(r.getKey()))
 				}
 			}
 			offset += r.getSize()
@@ -87,7 +89,7 @@ func (t *Table) drainSegment(drained *segment, policy retention) {
 		for index := range rowCount {
 			t.drainRow(hashes[index], addresses[index], policy)
 		}
-		t.admitReaders()
+		t.AdmitReaders()
 	}
 	t.releaseSegment(drained)
 }
@@ -103,7 +105,7 @@ func (t *Table) drainRow(hash keyHash, source address, policy retention) {
 			if policy == retainAll {
 				moved |= s & usedBit
 			}
-			t.excludeReaders()
+			t.ExcludeReaders()
 			p.setSlot(slotIndex, moved)
 			t.markDead(source)
 			return

@@ -3,6 +3,8 @@ package rowtable
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/vurelia/onetrip/internal/platform/offheap"
 )
 
 const (
@@ -14,7 +16,7 @@ const (
 	// A segment takes 1/segmentsPerLimit of the table's limit, within these bounds.
 	segmentsPerLimit = 32
 	minSegmentSize   = 64
-	maxSegmentSize   = hugePageSize
+	maxSegmentSize   = offheap.HugePageSize
 
 	addressesPerSegment = maxSegmentSize / rowAlignment
 	maxSegmentCount     = 1 << 32 / addressesPerSegment
@@ -41,7 +43,7 @@ func (r row) getValue() []byte  { return r[rowHeaderSize+r.getKeySize():][:r.get
 
 // segment is a mapping to which rows are appended. Get reads only memory.
 type segment struct {
-	mapping
+	offheap.Mapping
 	number       int
 	sequence     uint64 // rises in the order of opening
 	writtenBytes int
@@ -69,22 +71,22 @@ func (t *Table) getSegmentSize() int {
 }
 
 func (t *Table) getRow(a address) row {
-	return t.segments[a/addressesPerSegment].memory[a%addressesPerSegment*rowAlignment:]
+	return t.segments[a/addressesPerSegment].Memory[a%addressesPerSegment*rowAlignment:]
 }
 
 // appendRow writes a row that no slot names yet.
 func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
 	size, s := computeRowSize(len(key), len(value)), t.arena.active
-	if s == nil || s.writtenBytes+size > len(s.memory) {
+	if s == nil || s.writtenBytes+size > len(s.Memory) {
 		if size > t.getSegmentSize() || !t.openSegment() {
 			return 0, false
 		}
 		s = t.arena.active
 	}
 	if len(value) > maxOverwrittenValueSize {
-		t.admitReaders()
+		t.AdmitReaders()
 	}
-	r := s.memory[s.writtenBytes:]
+	r := s.Memory[s.writtenBytes:]
 	binary.LittleEndian.PutUint32(r, uint32(len(key)))
 	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
 	copy(r[rowHeaderSize:], key)
@@ -99,7 +101,7 @@ func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
 func (t *Table) overwriteRow(a address, value []byte) {
 	r := t.getRow(a)
 	previousSize := r.getSize()
-	t.excludeReaders()
+	t.ExcludeReaders()
 	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
 	copy(r.getValue(), value)
 	if size := r.getSize(); size < previousSize {
@@ -120,7 +122,7 @@ func (t *Table) markDead(a address) {
 
 // openSegment replaces the active segment. It reports false if no segment number is free.
 func (t *Table) openSegment() bool {
-	t.admitReaders()
+	t.AdmitReaders()
 	segments := t.segments
 	if segments == nil {
 		segments = []*segment{nil}
@@ -133,35 +135,35 @@ func (t *Table) openSegment() bool {
 		return false
 	}
 	t.arena.openedCount++
-	t.arena.active = &segment{mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
-	t.excludeReaders()
+	t.arena.active = &segment{Mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
+	t.ExcludeReaders()
 	segments[number] = t.arena.active
 	t.segments = segments
 	return true
 }
 
-func (t *Table) acquireMapping() mapping {
+func (t *Table) acquireMapping() offheap.Mapping {
 	size := t.getSegmentSize()
-	if spare := t.arena.spare; spare != nil && len(spare.memory) == size {
+	if spare := t.arena.spare; spare != nil && len(spare.Memory) == size {
 		t.arena.spare = nil
-		return spare.mapping
+		return spare.Mapping
 	}
 	t.arena.mappedBytes += int64(size)
-	if size == hugePageSize && !t.preallocated.isEmpty() {
+	if size == offheap.HugePageSize && !t.preallocated.isEmpty() {
 		return t.preallocated.takeMapping()
 	}
-	return mapMemory(size, t.arena.mappedBytes > minHugeTableSize)
+	return offheap.Map(size, t.arena.mappedBytes > offheap.MinHugeTableSize)
 }
 
 // releaseSegment makes s, which has no live row, the spare segment.
 func (t *Table) releaseSegment(s *segment) {
-	t.excludeReaders()
+	t.ExcludeReaders()
 	t.segments[s.number] = nil
-	t.admitReaders()
+	t.AdmitReaders()
 	t.arena.deadBytes -= int64(s.deadBytes)
 	if previous := t.arena.spare; previous != nil {
-		t.arena.mappedBytes -= int64(len(previous.memory))
-		previous.unmapMemory()
+		t.arena.mappedBytes -= int64(len(previous.Memory))
+		previous.Unmap()
 	}
 	t.arena.spare = s
 }

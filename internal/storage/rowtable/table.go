@@ -7,12 +7,14 @@ package rowtable
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/vurelia/onetrip/internal/platform/spinlock"
+	"github.com/vurelia/onetrip/internal/storage/fingerprint"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 // Write sets or deletes one row.
@@ -26,17 +28,8 @@ type Write struct {
 	IsOverwrite bool
 	// IsInsertion may be set if the store has no row of Key. It matters only for a key that the table does not hold.
 	IsInsertion bool
-	// ReplacedSize is set by Apply: to 0 if the store had no row of Key, and otherwise to its MeasureRow or to UnknownSize.
+	// ReplacedSize is set by Apply: to 0 if the store had no row of Key, and otherwise to its sortedrun.MeasureRow or to sortedrun.UnknownSize.
 	ReplacedSize uint32
-}
-
-// UnknownSize is the size of a row that may exist.
-const UnknownSize uint32 = math.MaxUint32
-
-// MeasureRow returns about the bytes of a row on disk, which is not 0.
-func MeasureRow(keySize, valueSize int) uint32 {
-	const headerSize = 3
-	return uint32(headerSize + keySize + valueSize)
 }
 
 // Table has one writer at a time. Get, ResolveRows, IsComplete, GetLiveSize and the methods in comparison.go may
@@ -46,14 +39,14 @@ func MeasureRow(keySize, valueSize int) uint32 {
 // publish the result. Get therefore never waits for growth, compaction or eviction.
 type Table struct {
 	// The mutex is held to change what Get and ResolveRows read, and by them. No exported method returns with it.
-	writerLock
+	spinlock.WriterLock
 	index    index
 	segments []*segment // by segment number; nil if unused
-	filter   *Filter
+	filter   *fingerprint.Filter
 	// While hasAllKeys holds, each row of the store is in the table or has its own element of evicted.
 	hasAllKeys atomic.Bool
 	isComplete atomic.Bool
-	evicted    fingerprintSet
+	evicted    fingerprint.Set
 
 	limitBytes, fingerprintLimitBytes int64
 	hasDroppedKeys                    bool
@@ -75,8 +68,8 @@ func New(limitBytes int64) *Table {
 // may have it. After MarkComplete, that holds for an absent key with a probability of 2^-40 for each evicted one.
 func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) {
 	hash := t.hashKey(key)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.Readers.Lock()
+	defer t.Readers.Unlock()
 	value, exists, isKnown := t.findValueLocked(hash, key, hash.getTag().getHomeIndex())
 	return append(buffer, value...), exists, isKnown
 }
@@ -95,8 +88,8 @@ func (t *Table) findValueLocked(hash keyHash, key []byte, firstIndex int) (value
 
 // isKnownAbsentLocked reports whether the store lacks a key that has no row in the table.
 func (t *Table) isKnownAbsentLocked(key []byte) bool {
-	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hashOwner(key))
-	return isCovered && !t.evicted.containsKey(key)
+	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.ExcludesHash(fingerprint.HashOwner(key))
+	return isCovered && !t.evicted.ContainsKey(key)
 }
 
 // IsComplete reports whether the table holds every row, as of the last change.
@@ -113,13 +106,24 @@ func (t *Table) MarkComplete() {
 	t.publishStatistics()
 }
 
+// SetFilter takes ownership of filter, which is nil or has every key of the store. MarkComplete frees it.
+func (t *Table) SetFilter(filter *fingerprint.Filter) {
+	previous := t.filter
+	t.ExcludeReaders()
+	t.filter = filter
+	t.AdmitReaders()
+	if previous != nil {
+		previous.Clear()
+	}
+}
+
 // addFingerprint precedes the removal of an evicted row.
 func (t *Table) addFingerprint(key []byte) {
-	if t.evicted.byteCount > t.fingerprintLimitBytes {
+	if t.evicted.GetSize() > t.fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	if !t.hasDroppedKeys {
-		t.evicted.addHash(hashOwner(key), &t.writerLock)
+		t.evicted.AddHash(fingerprint.HashOwner(key), &t.WriterLock)
 	}
 }
 
@@ -130,11 +134,11 @@ func (t *Table) removeFingerprint(write *Write, measureStored func(key string) u
 		return
 	}
 	if !write.IsOverwrite {
-		t.admitReaders()
+		t.AdmitReaders()
 		write.ReplacedSize = measureStored(write.Key)
 	}
 	if write.ReplacedSize > 0 {
-		t.evicted.removeHash(hashOwner(write.GetKey()), &t.writerLock)
+		t.evicted.RemoveHash(fingerprint.HashOwner(write.GetKey()), &t.WriterLock)
 	}
 }
 
@@ -143,26 +147,26 @@ func (t *Table) dropKeys() {
 	t.hasDroppedKeys = true
 	t.hasAllKeys.Store(false)
 	t.SetFilter(nil)
-	t.evicted.clearHashes(&t.writerLock)
+	t.evicted.ClearHashes(&t.WriterLock)
 }
 
 // GetSize returns the bytes of the segments, the index and the fingerprints.
-func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() + t.evicted.byteCount }
+func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() + t.evicted.GetSize() }
 
 // GetLiveSize returns the bytes of the live rows, the index and the fingerprints, as of the last change.
 func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
 
 func (t *Table) publishStatistics() {
-	t.admitReaders()
-	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.byteCount)
-	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
+	t.AdmitReaders()
+	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.GetSize())
+	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.GetCount() == 0)
 }
 
 // SetLimit changes the size limit, and evicts the rows above it. Fingerprints count toward limitBytes, but are
 // dropped only above fingerprintLimitBytes.
 func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
 	t.limitBytes, t.fingerprintLimitBytes = min(limitBytes, maxLimitBytes), fingerprintLimitBytes
-	if t.reclaimSegments(); t.evicted.byteCount >= fingerprintLimitBytes {
+	if t.reclaimSegments(); t.evicted.GetSize() >= fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	t.publishStatistics()
@@ -178,7 +182,7 @@ func (t *Table) Apply(writes []Write, measureStored func(key string) uint32) {
 // CacheRows adds current rows of the store, and may evict others.
 func (t *Table) CacheRows(rows []Write) { t.Apply(rows, getUnknownSize) }
 
-func getUnknownSize(string) uint32 { return UnknownSize }
+func getUnknownSize(string) uint32 { return sortedrun.UnknownSize }
 
 // LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
 func (t *Table) LoadRows(rows []Write) {
@@ -201,13 +205,13 @@ func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Writ
 		}
 		t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].GetKey() })
 		for offset := range group {
-			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.byteCount
+			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.GetSize()
 			visit(hashes[offset], &group[offset])
-			if t.arena.openedCount != segmentCount || t.evicted.byteCount != fingerprintBytes {
+			if t.arena.openedCount != segmentCount || t.evicted.GetSize() != fingerprintBytes {
 				t.reclaimSegments()
 			}
 		}
-		t.admitReaders()
+		t.AdmitReaders()
 	}
 	t.publishStatistics()
 }
@@ -226,13 +230,13 @@ func (w *Write) GetHash() uint64 {
 func (t *Table) applyWrite(hash keyHash, write *Write, measureStored func(key string) uint32) {
 	p, slotIndex, previous := t.findRow(hash, write.GetKey())
 	if previous != nil {
-		write.ReplacedSize = MeasureRow(len(write.Key), previous.getValueSize())
-	} else if write.ReplacedSize = UnknownSize; t.isKnownAbsentLocked(write.GetKey()) { // The writer needs no mutex to read.
+		write.ReplacedSize = sortedrun.MeasureRow(len(write.Key), previous.getValueSize())
+	} else if write.ReplacedSize = sortedrun.UnknownSize; t.isKnownAbsentLocked(write.GetKey()) { // The writer needs no mutex to read.
 		write.ReplacedSize = 0
 	}
 	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
 	isEvicted := !write.IsDeleted && !isResident
-	hadFingerprint := write.ReplacedSize == UnknownSize && t.evicted.containsKey(write.GetKey())
+	hadFingerprint := write.ReplacedSize == sortedrun.UnknownSize && t.evicted.ContainsKey(write.GetKey())
 	if isEvicted {
 		t.addFingerprint(write.GetKey())
 	}
@@ -254,20 +258,20 @@ func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Wri
 	if !isAppended {
 		return false
 	}
-	t.excludeReaders()
+	t.ExcludeReaders()
 	replaced := p.getSlot(slotIndex)
 	p.setSlot(slotIndex, newSlot(tag, address)|replaced&usedBit)
 	if previous != nil {
 		t.markDead(replaced.getAddress())
 	} else if p.rowCount++; p.rowCount >= maxPageRows {
-		t.index.splitPage(tag, &t.writerLock)
+		t.index.splitPage(tag, &t.WriterLock)
 	}
 	return true
 }
 
 func (t *Table) removeRow(p *page, slotIndex int) {
 	address := p.getSlot(slotIndex).getAddress()
-	t.excludeReaders()
+	t.ExcludeReaders()
 	p.removeSlot(slotIndex)
 	t.markDead(address)
 }
@@ -279,16 +283,16 @@ func (t *Table) Clear() {
 	mappings, empty := t.index.slabs, newIndex()
 	for _, s := range append(slices.Clip(t.segments), t.arena.spare) {
 		if s != nil {
-			mappings = append(mappings, s.mapping)
+			mappings = append(mappings, s.Mapping)
 		}
 	}
-	t.excludeReaders()
+	t.ExcludeReaders()
 	t.index, t.segments = empty, nil
 	t.arena, t.hasDroppedKeys = arena{}, false
 	t.publishStatistics()
 	go func() {
 		for _, m := range mappings {
-			m.unmapMemory()
+			m.Unmap()
 		}
 	}()
 }

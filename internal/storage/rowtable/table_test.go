@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 func newCompleteTable(t testing.TB, limitBytes int64) *Table {
@@ -61,7 +63,7 @@ func TestTableMatchesMap(t *testing.T) {
 					key := strconv.Itoa((firstIndex + index*271) % keyCount)
 					writes[index] = Write{Key: key, Value: formatValue(key, random.IntN(200)), IsDeleted: random.IntN(4) == 0}
 					if value, isStored := model[key]; isStored {
-						storedSizes[key] = MeasureRow(len(key), len(value))
+						storedSizes[key] = sortedrun.MeasureRow(len(key), len(value))
 					}
 					if model[key] = writes[index].Value; writes[index].IsDeleted {
 						delete(model, key)
@@ -69,7 +71,7 @@ func TestTableMatchesMap(t *testing.T) {
 				}
 				table.Apply(writes, func(key string) uint32 { return storedSizes[key] })
 				for _, write := range writes {
-					if write.ReplacedSize != storedSizes[write.Key] && (write.ReplacedSize != UnknownSize || table.hasAllKeys.Load()) {
+					if write.ReplacedSize != storedSizes[write.Key] && (write.ReplacedSize != sortedrun.UnknownSize || table.hasAllKeys.Load()) {
 						t.Fatalf("%s has the ReplacedSize %d, expected %d", write.Key, write.ReplacedSize, storedSizes[write.Key])
 					}
 				}
@@ -84,8 +86,8 @@ func TestTableMatchesMap(t *testing.T) {
 					t.Fatalf("the table has %d bytes, expected at most %d", size, bound)
 				}
 			}
-			if rowCount := checkAccounting(t, table); table.hasAllKeys.Load() && rowCount+table.evicted.count != len(model) {
-				t.Fatalf("the table has %d rows and %d fingerprints for %d keys", rowCount, table.evicted.count, len(model))
+			if rowCount := checkAccounting(t, table); table.hasAllKeys.Load() && rowCount+table.evicted.GetCount() != len(model) {
+				t.Fatalf("the table has %d rows and %d fingerprints for %d keys", rowCount, table.evicted.GetCount(), len(model))
 			}
 			if table.hasAllKeys.Load() != (testCase.limitBytes >= 1<<20) || table.IsComplete() != testCase.expectsToHold {
 				t.Fatalf("IsComplete is %t with %d live bytes", table.IsComplete(), table.arena.liveBytes)

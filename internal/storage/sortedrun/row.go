@@ -23,6 +23,15 @@ type Row struct {
 	isExternal bool
 }
 
+// UnknownSize is the size of a row that may exist. A caller replaces it by an estimate before it writes the Row.
+const UnknownSize uint32 = math.MaxUint32
+
+// MeasureRow returns about the bytes of a row on disk, which is not 0.
+func MeasureRow(keySize, valueSize int) uint32 {
+	const headerSize = 3
+	return uint32(headerSize + keySize + valueSize)
+}
+
 // HasEffect is false for a tombstone that hides nothing.
 func (r *Row) HasEffect() bool { return !r.IsDeleted || r.ReplacedSize > 0 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
-	"github.com/vurelia/onetrip/internal/storage/rowtable"
+	"github.com/vurelia/onetrip/internal/storage/fingerprint"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
@@ -17,7 +17,7 @@ const maxLoadedChangeBytes = 24 << 20
 type fileLoader struct {
 	generation *generation // nil after Install or Discard
 	writer     *sortedrun.FileWriter
-	filter     *rowtable.Filter // answers for absent keys from Install until the warm-up ends
+	filter     *fingerprint.Filter // answers for absent keys from Install until the warm-up ends
 	isFinished bool
 	header     []byte
 }
@@ -40,7 +40,7 @@ func (s *fileStore) NewLoader() (Loader, error) {
 	placeholder := []*sortedrun.Layer{sortedrun.NewEmptyLayer()}
 	g.view = newView(placeholder, 1)
 	g.merges.replaceReservation(nil, placeholder)
-	return &fileLoader{generation: g, writer: g.files.NewWriter(false), filter: s.table.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
+	return &fileLoader{generation: g, writer: g.files.NewWriter(false), filter: fingerprint.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
 }
 
 func (l *fileLoader) addFilterKey(key []byte) {

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/storage/rowtable"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
@@ -41,11 +40,11 @@ func (r *rowReader) readRow(key string) (value []byte, exists bool) {
 	return bytes.Clone(value), exists
 }
 
-// measureRow returns the rowtable.MeasureRow of key, or 0 if it is absent.
+// measureRow returns the sortedrun.MeasureRow of key, or 0 if it is absent.
 func (r *rowReader) measureRow(key string) uint32 {
 	r.snapshot.generation.store.diskReadCount.Add(1)
 	value, exists := r.findValue([]byte(key))
-	return codec.SelectFlag(exists, rowtable.MeasureRow(len(key), len(value)))
+	return codec.SelectFlag(exists, sortedrun.MeasureRow(len(key), len(value)))
 }
 
 func (s *fileStore) Get(key string) (value []byte, exists bool) {

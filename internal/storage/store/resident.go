@@ -97,7 +97,7 @@ func (s *fileStore) updateTableLocked(writes []Write) {
 			s.resolveUnknownSizes(writes[start:end], &reader)
 		}
 		if end < len(writes) {
-			writes[end].ReplacedSize = codec.SelectFlag(!writes[end].IsInsertion, rowtable.UnknownSize)
+			writes[end].ReplacedSize = codec.SelectFlag(!writes[end].IsInsertion, sortedrun.UnknownSize)
 		}
 	}
 	s.options.Cache.recordLengths(writes)
@@ -108,7 +108,7 @@ func (s *fileStore) updateTableLocked(writes []Write) {
 func (s *fileStore) resolveUnknownSizes(writes []Write, reader *rowReader) {
 	for index := range writes {
 		write := &writes[index]
-		if write.ReplacedSize != rowtable.UnknownSize {
+		if write.ReplacedSize != sortedrun.UnknownSize {
 			continue
 		}
 		if length := s.options.Cache.lengths.GetRowLength(write.GetKey()); length > 0 {

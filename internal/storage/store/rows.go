@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/storage/rowtable"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
@@ -32,8 +31,8 @@ func (s *fileStore) applySorted(writes []Write, header []byte) {
 // convertWrite sets row to write, whose ReplacedSize must be set.
 func convertWrite(write *Write, row *sortedrun.Row) {
 	row.Key, row.Value, row.IsDeleted, row.ReplacedSize = write.GetKey(), write.Value, write.IsDeleted, write.ReplacedSize
-	if row.ReplacedSize == rowtable.UnknownSize {
-		row.ReplacedSize = rowtable.MeasureRow(len(row.Key), len(row.Value))
+	if row.ReplacedSize == sortedrun.UnknownSize {
+		row.ReplacedSize = sortedrun.MeasureRow(len(row.Key), len(row.Value))
 	}
 }
 

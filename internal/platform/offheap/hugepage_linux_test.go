@@ -1,4 +1,4 @@
-package rowtable
+package offheap
 
 import (
 	"fmt"
@@ -12,8 +12,8 @@ import (
 
 // A region whose parts have different flags cannot merge with its neighbors, so a large cache would exceed vm.max_map_count.
 func TestHugePageDoesNotSplitItsRegion(t *testing.T) {
-	m := mapMemory(hugePageSize, true)
-	defer m.unmapMemory()
+	m := Map(HugePageSize, true)
+	defer m.Unmap()
 	content, err := os.ReadFile("/proc/self/maps")
 	testutil.RequireNoError(t, err)
 	regionStart := uintptr(unsafe.Pointer(&m.region[0]))

@@ -1,4 +1,5 @@
-package rowtable
+// Package fingerprint has compact sets of key hashes, with which a table in memory tells an evicted row from an absent one.
+package fingerprint
 
 import (
 	"hash/maphash"
@@ -6,6 +7,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/platform/offheap"
+	"github.com/vurelia/onetrip/internal/platform/spinlock"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -21,24 +24,29 @@ const (
 	minMappedShardBytes = 8 << 10
 )
 
-// ownerHash is a seeded hash of the order.KeyHash under which a proposal declares a row, so that Table.MayHaveEvicted needs
+// Hash is a seeded hash of the order.KeyHash under which a proposal declares a row, so that a search for evicted rows needs
 // no payload. Its high bits select a shard, and its low bits are the fingerprint.
-type ownerHash uint64
+type Hash uint64
+
+// SignificantBits are those of a Hash that a Set stores.
+const SignificantBits Hash = (1<<shardBits-1)<<(64-shardBits) | (1<<32 - 1)
 
 var ownerSeed = maphash.MakeSeed()
 
-func hashDeclaredKey(key order.KeyHash) ownerHash {
-	return ownerHash(maphash.Comparable(ownerSeed, key))
+// HashDeclaredKey returns the Hash of the record that key declares.
+func HashDeclaredKey(key order.KeyHash) Hash {
+	return Hash(maphash.Comparable(ownerSeed, key))
 }
 
-func hashOwner(storageKey []byte) ownerHash {
+// HashOwner returns the Hash of a row.
+func HashOwner(storageKey []byte) Hash {
 	if len(storageKey) >= rowformat.RecordPrefixBytes && storageKey[0] == rowformat.RowRecord {
 		storageKey = rowformat.GetClientKey(storageKey)
 	}
-	return hashDeclaredKey(order.HashKey(storageKey))
+	return HashDeclaredKey(order.HashKey(storageKey))
 }
 
-func (h ownerHash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
+func (h Hash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
 
 // fingerprint is 0 in an empty slot.
 type fingerprint uint32
@@ -85,7 +93,7 @@ func (s *fingerprintShard) placeFingerprints(source []fingerprint, store func(sl
 	}
 }
 
-func (s *fingerprintShard) buildLargerCopy(set *fingerprintSet) fingerprintShard {
+func (s *fingerprintShard) buildLargerCopy(set *Set) fingerprintShard {
 	larger := fingerprintShard{homeCount: (s.count + 2) * 100 / minLoadPercent, count: s.count}
 	slotCount := larger.homeCount
 	larger.placeFingerprints(s.slots, func(slotIndex int, _ fingerprint) { slotCount = max(slotCount, slotIndex+1) })
@@ -103,67 +111,77 @@ func (s *fingerprintShard) releaseMemory() {
 		return
 	}
 	if s.slab.shardCount--; s.slab.shardCount == 0 {
-		s.slab.unmapMemory()
-		s.slab.memory = nil
+		s.slab.Unmap()
+		s.slab.Memory = nil
 	}
 }
 
 // shardSlab is a mapping whose memory field is the unused rest. Shards grow at about the same time, so a slab is soon free after its first shard has moved.
 type shardSlab struct {
-	mapping
+	offheap.Mapping
 	shardCount int
 }
 
 // allocateSlots lets the shards of a large set share huge pages, since a probe would otherwise miss the TLB.
-func (s *fingerprintSet) allocateSlots(slotCount int) ([]fingerprint, *shardSlab) {
+func (s *Set) allocateSlots(slotCount int) ([]fingerprint, *shardSlab) {
 	size := slotCount * fingerprintSize
-	if isShared := s.byteCount >= 2*hugePageSize && size <= hugePageSize/4; !isShared {
-		s.lastSlab = &shardSlab{mapping: mapMemory(size, false)}
-	} else if s.lastSlab == nil || len(s.lastSlab.memory) < size {
-		s.lastSlab = &shardSlab{mapping: mapMemory(hugePageSize, true)}
+	if isShared := s.byteCount >= 2*offheap.HugePageSize && size <= offheap.HugePageSize/4; !isShared {
+		s.lastSlab = &shardSlab{Mapping: offheap.Map(size, false)}
+	} else if s.lastSlab == nil || len(s.lastSlab.Memory) < size {
+		s.lastSlab = &shardSlab{Mapping: offheap.Map(offheap.HugePageSize, true)}
 	}
 	slab := s.lastSlab
-	slots := unsafe.Slice((*fingerprint)(unsafe.Pointer(&slab.memory[0])), slotCount)
-	slab.memory, slab.shardCount = slab.memory[size:], slab.shardCount+1
+	slots := unsafe.Slice((*fingerprint)(unsafe.Pointer(&slab.Memory[0])), slotCount)
+	slab.Memory, slab.shardCount = slab.Memory[size:], slab.shardCount+1
 	return slots, slab
 }
 
-// fingerprintSet is a multiset of 40 bits of key hashes, in 4.7 to 6.3 bytes each. Two keys with the same bits have
+// Set is a multiset of 40 bits of key hashes, in 4.7 to 6.3 bytes each. Two keys with the same bits have
 // two elements, so the removal of one key never hides the other. It has one writer, which excludes the readers for a change.
-type fingerprintSet struct {
+type Set struct {
 	count     int
 	byteCount int64
 	lastSlab  *shardSlab
 	shards    [1 << shardBits]fingerprintShard
 }
 
-func (s *fingerprintSet) getShard(hash ownerHash) *fingerprintShard {
+// GetCount returns the number of elements.
+func (s *Set) GetCount() int { return s.count }
+
+// GetSize returns the bytes of the slots.
+func (s *Set) GetSize() int64 { return s.byteCount }
+
+func (s *Set) getShard(hash Hash) *fingerprintShard {
 	return &s.shards[hash>>(64-shardBits)]
 }
 
-func (s *fingerprintSet) containsHash(hash ownerHash) bool {
+// ContainsHash reports whether an element has the SignificantBits of hash.
+func (s *Set) ContainsHash(hash Hash) bool {
 	shard, f := s.getShard(hash), hash.getFingerprint()
 	return s.count > 0 && shard.count > 0 && shard.slots[shard.findSlot(f)] == f
 }
 
-func (s *fingerprintSet) containsKey(key []byte) bool {
-	return s.count > 0 && s.containsHash(hashOwner(key))
+// ContainsKey is ContainsHash for the HashOwner of key.
+func (s *Set) ContainsKey(key []byte) bool {
+	return s.count > 0 && s.ContainsHash(HashOwner(key))
 }
 
-func (s *fingerprintSet) prefetchSlot(hash ownerHash) {
+// PrefetchSlot starts to load the cache line of hash.
+func (s *Set) PrefetchSlot(hash Hash) {
 	if shard := s.getShard(hash); shard.count > 0 {
 		cacheline.Prefetch(&shard.slots[shard.getHomeIndex(hash.getFingerprint())])
 	}
 }
 
-func (s *fingerprintSet) addHash(hash ownerHash, lock *writerLock) {
+// AddHash adds one element.
+func (s *Set) AddHash(hash Hash, lock *spinlock.WriterLock) {
 	shard, f := s.getShard(hash), hash.getFingerprint()
 	if shard.isFull() {
-		lock.admitReaders()
+		lock.AdmitReaders()
 		full, larger := *shard, shard.buildLargerCopy(s)
-		lock.excludeReaders()
+		lock.ExcludeReaders()
 		*shard = larger
-		lock.admitReaders()
+		lock.AdmitReaders()
 		s.byteCount += int64((len(larger.slots) - len(full.slots)) * fingerprintSize)
 		full.releaseMemory()
 	}
@@ -171,7 +189,7 @@ func (s *fingerprintSet) addHash(hash ownerHash, lock *writerLock) {
 	if shard.isSaturated(slotIndex, f) {
 		return
 	}
-	lock.excludeReaders()
+	lock.ExcludeReaders()
 	for ; f != 0; slotIndex++ {
 		shard.slots[slotIndex], f = f, shard.slots[slotIndex]
 	}
@@ -179,14 +197,14 @@ func (s *fingerprintSet) addHash(hash ownerHash, lock *writerLock) {
 	s.count++
 }
 
-// removeHash removes one element, which must exist.
-func (s *fingerprintSet) removeHash(hash ownerHash, lock *writerLock) {
+// RemoveHash removes one element, which must exist.
+func (s *Set) RemoveHash(hash Hash, lock *spinlock.WriterLock) {
 	shard := s.getShard(hash)
 	slotIndex := shard.findSlot(hash.getFingerprint())
 	if shard.isSaturated(slotIndex, hash.getFingerprint()) {
 		return
 	}
-	lock.excludeReaders()
+	lock.ExcludeReaders()
 	for ; shard.slots[slotIndex+1] != 0 && shard.getHomeIndex(shard.slots[slotIndex+1]) <= slotIndex; slotIndex++ {
 		shard.slots[slotIndex] = shard.slots[slotIndex+1]
 	}
@@ -195,11 +213,12 @@ func (s *fingerprintSet) removeHash(hash ownerHash, lock *writerLock) {
 	s.count--
 }
 
-func (s *fingerprintSet) clearHashes(lock *writerLock) {
+// ClearHashes empties the set and frees its memory.
+func (s *Set) ClearHashes(lock *spinlock.WriterLock) {
 	shards := s.shards
-	lock.excludeReaders()
-	*s = fingerprintSet{}
-	lock.admitReaders()
+	lock.ExcludeReaders()
+	*s = Set{}
+	lock.AdmitReaders()
 	for index := range shards {
 		shards[index].releaseMemory()
 	}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package offheap
+
+// PopulateHugePage does nothing on this system.
+func (Mapping) PopulateHugePage() {}
