@@ -46,4 +46,5 @@ var mutations = slices.Concat(
 	storageMutations,
 	syncMutations,
 	tokenMutations,
+	versionTableMutations,
 )
