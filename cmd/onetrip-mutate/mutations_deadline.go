@@ -22,7 +22,7 @@ var deadlineMutations = []mutation{
 		"if p.isPending() {", "if p.isPending() && p.isPiece {",
 		"consensus/replica.TestRule22ReadFollowsPredecessorOfTimedOutWrite"},
 	{"rule 22: a write can time out before a suspended piece", "updateMinDeadline",
-		"t.queue[0].id.epoch < issuing.number", "false",
+		"t.GetFirst().Position.Epoch < issuing.number", "false",
 		"consensus/replica.TestRule22WriteWaitsForLaterPieceOfEarlierEpoch"},
 	{"rule 7: a clock that is ahead converts the deadline", "computeReachedTime",
 		"times[r.siteCount-r.getMajority()]", "times[r.siteCount-r.getMajority()+1]",
@@ -46,6 +46,6 @@ var deadlineMutations = []mutation{
 		"min(jitter, minRoundTimeout)", "jitter",
 		"testing/sim.TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite"},
 	{"liveness: the lead of a piece includes the delegate's pauses", "estimateForwardDelay",
-		"min(stall, maxOfferDelay)", "stall",
+		"min(stall, transaction.MaxOfferDelay)", "stall",
 		"testing/sim.TestPieceAfterPausesOfAllReplicasDelaysNoOtherWrite"},
 }

@@ -3,7 +3,7 @@ package main
 // retentionMutations breaks the rules on a long retained log: its rewrite and its census.
 var retentionMutations = []mutation{
 	{"retention: the inputs of transactions do not count", "countBytesRetainedFor",
-		"r.transactions.inputRetention.countBytesAbove(used)", "0",
+		"r.transactions.exchange.Retention.CountBytesAbove(used)", "0",
 		"testing/sim.TestInputsForAnAbsentSiteAreBounded"},
 	{"rule 5: an unfinished rewrite releases records", "continueRewrite",
 		"if collector.isTruncated {", "if false {",

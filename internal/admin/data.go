@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
@@ -83,7 +83,7 @@ type Survivor struct {
 	// MayPrecedeStepBack means that the wall clocks may have stepped back since they showed CompleteTime.
 	MayPrecedeStepBack bool `json:"may_precede_step_back,omitempty"`
 	// Extent is zero at a node of release 05be01f4.
-	Extent replica.SnapshotExtent `json:"extent"`
+	Extent transaction.SnapshotExtent `json:"extent"`
 	// SlotTable is that of the epoch of Position. It is set only with Slots.
 	SlotTable   slotmap.Table `json:"slot_table,omitempty"`
 	IsRestoring bool          `json:"is_restoring,omitempty"`

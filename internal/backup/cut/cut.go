@@ -52,7 +52,7 @@ func RaisePosition(positions Positions, id slotmap.PartitionID, position order.P
 type Snapshot struct {
 	Position order.Position `json:"position"`
 	KeyCount int64          `json:"key_count"`
-	// RequiredPositions is the result of replica.FindRequiredPositions.
+	// RequiredPositions is the result of transaction.FindRequiredPositions.
 	RequiredPositions Positions `json:"required_positions,omitempty"`
 	// SlotTable is that of the epoch of Position.
 	SlotTable slotmap.Table `json:"slot_table"`

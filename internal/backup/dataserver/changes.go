@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/limits"
@@ -149,7 +150,7 @@ func groupChanges(changes []changehistory.Change) (proposals []changestream.Prop
 			proposal.Changes = rows[len(rows)-len(proposal.Changes)-1:]
 			continue
 		}
-		replica.VisitPiecePositions(change.StorageKey[1:], change.Value, func(id slotmap.PartitionID, position order.Position) {
+		transaction.VisitSubtransactionPositions(change.StorageKey[1:], change.Value, func(id slotmap.PartitionID, position order.Position) {
 			proposal.Requirements = append(proposal.Requirements, changestream.Requirement{Partition: id, Position: position})
 		})
 	}

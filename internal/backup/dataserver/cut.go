@@ -19,7 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -195,7 +195,7 @@ func (s *Server) pinLocalSnapshot(ctx context.Context, request admin.CutSnapshot
 	}
 	err = s.usePin(request, func(pin *partition.Pin) (err error) {
 		snapshot = cut.Snapshot{Position: request.Position, KeyCount: pin.GetKeyCount(), SlotTable: pin.Ownership.Table, CompleteSlots: command.SelectCompleteSlots(pin, pin.Ownership)}
-		snapshot.RequiredPositions, err = replica.FindRequiredPositions(pin.ScanExchangeRows)
+		snapshot.RequiredPositions, err = transaction.FindRequiredPositions(pin.ScanExchangeRows)
 		return err
 	})
 	return snapshot, err
@@ -211,7 +211,7 @@ func (s *Server) usePin(name admin.CutSnapshot, use func(*partition.Pin) error) 
 		if pin.Ownership == nil { // The pin is that of a salvage.
 			return admin.ErrCutLost
 		}
-		if replica.HasSuspendedProposals(pin.ScanExchangeRows) { // Rule X14.
+		if transaction.HasSuspendedProposals(pin.ScanExchangeRows) { // Rule X14.
 			return fmt.Errorf("%w: transactions at or below %v were waiting for another partition", admin.ErrCutLost, name.Position)
 		}
 		return use(pin)

@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -33,7 +33,7 @@ const (
 type splitQuery struct {
 	Snapshot admin.CutSnapshot `json:"snapshot"`
 	// Extents has every partition that is not retired. That of one without data is zero.
-	Extents map[placement.PartitionID]replica.SnapshotExtent `json:"extents"`
+	Extents map[placement.PartitionID]transaction.SnapshotExtent `json:"extents"`
 }
 
 // PinSurvivors implements admin.DataServer.
@@ -49,7 +49,7 @@ func (s *Server) PinSurvivors(ctx context.Context, _ struct{}) (pinned admin.Pin
 }
 
 func (s *Server) pinAndCompare(ctx context.Context, pinned *admin.PinnedSurvivors) error {
-	nodes, extents := map[placement.PartitionID]string{}, map[placement.PartitionID]replica.SnapshotExtent{}
+	nodes, extents := map[placement.PartitionID]string{}, map[placement.PartitionID]transaction.SnapshotExtent{}
 	for _, survivor := range pinned.Survivors {
 		if survivor.Node == "" {
 			continue
@@ -70,7 +70,7 @@ func (s *Server) pinAndCompare(ctx context.Context, pinned *admin.PinnedSurvivor
 			pinned.Survivors[index] = survivor
 		}
 		if extents[found.Partition] = pinned.Survivors[index].Extent; pinned.Survivors[index].IsRestoring {
-			extents[found.Partition] = replica.SnapshotExtent{}
+			extents[found.Partition] = transaction.SnapshotExtent{}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, comparisonTimeout)
@@ -140,7 +140,7 @@ func (s *Server) findSplits(_ context.Context, query splitQuery) (splits []admin
 		found[partner] = split
 	}
 	err = s.usePinnedSurvivor(query.Snapshot, func(snapshot *statemachine.Snapshot) error {
-		return replica.VisitSplitTransactions(snapshot.ScanExchangeRows, query.Extents, addTransaction)
+		return transaction.VisitSplitTransactions(snapshot.ScanExchangeRows, query.Extents, addTransaction)
 	})
 	for _, partner := range slices.Sorted(maps.Keys(found)) {
 		slices.SortFunc(found[partner].Keys, bytes.Compare)

@@ -5,14 +5,14 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 func TestSurvivorIsRankedBeforeItsFirstSuspendedProposal(t *testing.T) {
 	buildSurvivor := func(complete, checkpoint order.Timestamp) admin.Survivor {
 		return admin.Survivor{
 			Position: order.Position{Epoch: 1, Timestamp: checkpoint},
-			Extent:   replica.SnapshotExtent{Complete: order.Position{Epoch: 1, Timestamp: complete}},
+			Extent:   transaction.SnapshotExtent{Complete: order.Position{Epoch: 1, Timestamp: complete}},
 		}
 	}
 	ofEarlierRelease := admin.Survivor{Position: order.Position{Epoch: 1, Timestamp: 25}}

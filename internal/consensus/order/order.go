@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // Epoch numbers the configurations of a partition, from 1.
@@ -18,6 +20,9 @@ type Timestamp int64
 
 // MaxTimestamp is above the timestamp of every proposal.
 const MaxTimestamp Timestamp = math.MaxInt64
+
+// TimestampStep separates the timestamps of one stream. The bits below it name the stream.
+const TimestampStep = 1 << 5
 
 // Add returns the timestamp that is duration later.
 func (t Timestamp) Add(duration time.Duration) Timestamp { return t + Timestamp(duration) }
@@ -43,6 +48,12 @@ func (p Position) Compare(other Position) int {
 // IsBefore reports whether p is strictly before other.
 func (p Position) IsBefore(other Position) bool {
 	return p.Epoch < other.Epoch || p.Epoch == other.Epoch && p.Timestamp < other.Timestamp
+}
+
+// SerializePosition codes position, with its timestamp relative to base.
+func SerializePosition(c *codec.Coder, position *Position, base Timestamp) {
+	codec.Unsigned(c, &position.Epoch)
+	codec.Signed(c, &position.Timestamp, base)
 }
 
 // String formats the position as epoch@timestamp.

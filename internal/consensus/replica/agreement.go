@@ -217,7 +217,7 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	}
 	if topic == topicNext {
 		if next := r.buildNextConfiguration(); next != nil {
-			return appendEncoded(nil, next, r.format.serializeConfiguration)
+			return codec.AppendEncoded(nil, next, r.format.serializeConfiguration)
 		}
 		return nil
 	}
@@ -234,13 +234,13 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 		in.inconclusive, in.inconclusiveBallot = members, in.proposer.Ballot
 		return nil
 	}
-	return appendEncoded(nil, census, r.format.serializeSeal)
+	return codec.AppendEncoded(nil, census, r.format.serializeSeal)
 }
 
 // decodeValue decodes a Paxos value, which was validated when its message was decoded.
 func decodeValue[T any](value []byte, code func(*codec.Coder, *T)) *T {
 	decoded := new(T)
-	if err := decodeInto(value, decoded, code); err != nil {
+	if err := codec.DecodeInto(value, decoded, code); err != nil {
 		panic(fmt.Sprintf("decode validated Paxos value: %v", err))
 	}
 	return decoded

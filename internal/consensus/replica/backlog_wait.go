@@ -28,7 +28,7 @@ type waitQueueTable struct {
 // enqueueBehindBacklog moves q to a wait queue, if it must wait for a backlog or for a request that does. It reports whether it has.
 func (r *Replica) enqueueBehindBacklog(q *request) bool {
 	t := &r.requests.waitQueues
-	if len(r.transactions.pieces.pending) == 0 || q.Transaction != nil || r.isPastBacklogTimeout(q) {
+	if !r.transactions.exchange.HasPendingSubtransactions() || q.Transaction != nil || r.isPastBacklogTimeout(q) {
 		return false
 	}
 	if key, isBacklogged := r.findExcessiveBacklog(q); isBacklogged {

@@ -45,7 +45,7 @@ func (r *Replica) findDelay(p *proposal) delayScope {
 		return delayLater
 	case r.isEarlyGlobalProposal(p) || p.prefetchTicket != 0 && !r.executor.machine.HasPrefetched(p.prefetchTicket):
 		return delayItself
-	case len(r.transactions.suspension.queue) > 0:
+	case !r.transactions.suspension.IsEmpty():
 		return r.findSuspensionDelay(p)
 	}
 	return delayNone

@@ -49,7 +49,7 @@ func (s *checkpointSchedule) finishStoreFlush() { s.isFlushingStore = false }
 func (r *Replica) writeCheckpoint() {
 	if r.checkpoints.isDeferred = r.executor.isBatchRunning; !r.executor.isBatchRunning && r.positions.raiseCheckpointed() {
 		r.executor.machine.SetCompletePosition(r.GetCompletePosition())
-		r.transactions.rows.writeChanges(r.executor.machine)
+		r.transactions.exchange.Rows.WriteChanges(r.executor.machine)
 		r.executor.machine.Checkpoint(r.positions.stable, r.encodeCheckpointMetadata())
 		r.checkpoints.journalBytes = r.executor.machine.GetJournalBytes()
 	}
@@ -77,5 +77,5 @@ func (r *Replica) checkpointStore() bool {
 func (r *Replica) NotifyDurable(position order.Position) {
 	r.checkpoints.finishStoreFlush()
 	r.positions.raiseDurable(position)
-	r.transactions.inputLog.discardThrough(position)
+	r.transactions.inputLog.DiscardThrough(position)
 }

@@ -47,7 +47,7 @@ func (f format) serializeCheckpointMetadata(c *codec.Coder, m *checkpointMetadat
 // DecodeCheckpointSummary returns the summary in the metadata of a checkpoint. It is zero if the metadata has none.
 func DecodeCheckpointSummary(metadata []byte, siteCount int) (CheckpointSummary, error) {
 	var decoded checkpointMetadata
-	err := decodeInto(metadata, &decoded, format{siteCount: siteCount}.serializeCheckpointMetadata)
+	err := codec.DecodeInto(metadata, &decoded, format{siteCount: siteCount}.serializeCheckpointMetadata)
 	return decoded.summary, err
 }
 
@@ -66,7 +66,7 @@ func (r *Replica) encodeCheckpointMetadata() []byte {
 	if e := r.epochs.getEpoch(r.positions.stable.Epoch); e != nil {
 		metadata.summary.Ownership = e.configuration.Ownership
 	}
-	return appendEncoded(nil, &metadata, r.format.serializeCheckpointMetadata)
+	return codec.AppendEncoded(nil, &metadata, r.format.serializeCheckpointMetadata)
 }
 
 // raiseCompleteTime dates a replica that completes no ageProbe, as during a replay or a catch-up, by its last stable

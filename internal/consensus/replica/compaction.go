@@ -126,7 +126,7 @@ func (e *epoch) isDiscardable(candidate *entry, truncationPosition order.Timesta
 // raiseTruncationPosition sets the truncation position, and discards the epochs before it.
 func (r *Replica) raiseTruncationPosition(truncationPosition order.Position) {
 	r.positions.raiseTruncationPosition(truncationPosition)
-	r.transactions.inputRetention.discardThrough(truncationPosition)
+	r.transactions.exchange.Retention.DiscardThrough(truncationPosition)
 	r.flush.isMetadataChanged = true
 	for len(r.epochs.retained) > 0 && r.epochs.retained[0].number < truncationPosition.Epoch {
 		e := r.epochs.retained[0]

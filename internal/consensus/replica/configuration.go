@@ -92,7 +92,7 @@ func (f format) serializeFallbackAndCoordinator(c *codec.Coder, configuration *C
 	if configuration.IsFallback {
 		packed |= 1
 	}
-	serializeBounded(c, &packed, f.siteCount<<1, "packed coordinator")
+	codec.Bounded(c, &packed, f.siteCount<<1, "packed coordinator")
 	if c.IsDecoding() {
 		configuration.Coordinator, configuration.IsFallback = packed>>1, packed&1 != 0
 	}

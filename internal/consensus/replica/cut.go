@@ -6,26 +6,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// FindRequiredPositions returns, for each participant of the transactions that have taken effect in a snapshot, an upper
-// bound of the positions of its pieces (rule X18). By rule X10 each such transaction has an input row, or is below the bounds.
-func FindRequiredPositions(scan RowScanner) (map[slotmap.PartitionID]order.Position, error) {
-	required := map[slotmap.PartitionID]order.Position{}
-	bounds, err := loadRows(scan, rowBound, serializeBound)
-	for _, stored := range bounds {
-		required[stored.partition] = stored.position
-	}
-	scan([]byte{rowInput}, []byte{rowInput + 1}, func(_, value []byte) bool {
-		row := decodeInputRow(value)
-		for index, partner := range row.participants {
-			if position := row.getPosition(index); required[partner.partition].IsBefore(position) {
-				required[partner.partition] = position
-			}
-		}
-		return true
-	})
-	return required, err
-}
-
 // GetEpochOwnership returns the Ownership of an epoch, or nil if the log does not have that epoch.
 func (r *Replica) GetEpochOwnership(number order.Epoch) *slotmap.Ownership {
 	if e := r.epochs.getEpoch(number); e != nil {

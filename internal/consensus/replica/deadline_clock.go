@@ -14,6 +14,12 @@ import (
 // protocolSlewDivisor bounds how much slower than the monotonic clock a protocol clock runs.
 const protocolSlewDivisor = 20
 
+// clockSample is the time of a peer's header, and that of its arrival.
+type clockSample struct {
+	time       order.Timestamp
+	receivedAt time.Duration
+}
+
 // computeLowerBound returns a time that the sampled clock has reached at monotonic, whatever the delay of the sample.
 func (s clockSample) computeLowerBound(monotonic time.Duration) order.Timestamp {
 	elapsed := monotonic - s.receivedAt

@@ -38,7 +38,7 @@ func (r *Replica) updateMinDeadline() {
 			minDeadline = max(minDeadline, r.computeLastCommandTime(e))
 		}
 	}
-	if t := &r.transactions.suspension; len(t.queue) > 0 && t.queue[0].id.epoch < issuing.number {
+	if t := &r.transactions.suspension; !t.IsEmpty() && t.GetFirst().Position.Epoch < issuing.number {
 		minDeadline = max(minDeadline, r.computeLastSuspendedTime().Add(deadlineMargin))
 	}
 	if minDeadline < r.epochs.minDeadline && len(r.requests.unassigned) > 0 {
@@ -51,7 +51,7 @@ func (r *Replica) updateMinDeadline() {
 // that holds from its request's deadline on, so a reboot with late clocks does not postpone it. A second timeout covers the slew of those clocks.
 func (r *Replica) computeLastSuspendedTime() order.Timestamp {
 	t := &r.transactions.suspension
-	return min(t.highestTimestamp, r.now.Timestamp.Add(t.lastAddedAt+2*r.limits.GetMaxRequestTimeout()-r.now.Monotonic))
+	return min(t.GetHighestTimestamp(), r.now.Timestamp.Add(t.GetLastAddedAt()+2*r.limits.GetMaxRequestTimeout()-r.now.Monotonic))
 }
 
 // computeBarrierSwitchTime returns the time from which every barrier waits for the timed-out writes of e. One of its replies

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 // clientTimeout exceeds maxSwitchDelay and deadlineMargin, so a write may start before the previous epoch has ended.
@@ -98,7 +99,7 @@ func TestRule22WriteWaitsForLaterPieceOfEarlierEpoch(t *testing.T) {
 			switchEpoch(a, b, c)
 			requireCondition(t, a.epochs.minDeadline == 0, "a write needs no minimum deadline after epoch 1 has finished")
 			timestamp := a.network.timestamp.Add(clientTimeout)
-			addPiece(a, proposal{timestamp: timestamp, isPiece: true, payload: (&envelope{}).wrapCommand(nil)})
+			addPiece(a, proposal{timestamp: timestamp, isPiece: true, payload: (&transaction.Envelope{}).WrapCommand(nil)})
 			a.updateMinDeadline()
 			a.submitClientRequest("x")
 			a.assignRequests()
@@ -111,9 +112,10 @@ func TestWriteAwaitsSuspendedTimestampForAtMostTwoRequestTimeouts(t *testing.T) 
 	r := &Replica{limits: NewLimits(time.Millisecond)}
 	r.now.Timestamp, r.now.Monotonic = order.Timestamp(time.Hour), time.Minute
 	// The clock does not step to a timestamp that is under a request timeout ahead.
-	r.transactions.suspension.highestTimestamp = r.now.Timestamp.Add(r.limits.RequestTimeout)
-	for age, expected := range map[time.Duration]order.Timestamp{0: r.transactions.suspension.highestTimestamp, 2 * r.limits.GetMaxRequestTimeout(): r.now.Timestamp} {
-		r.transactions.suspension.lastAddedAt = r.now.Monotonic - age
+	suspended := order.Position{Epoch: 1, Timestamp: r.now.Timestamp.Add(r.limits.RequestTimeout)}
+	for age, expected := range map[time.Duration]order.Timestamp{0: suspended.Timestamp, 2 * r.limits.GetMaxRequestTimeout(): r.now.Timestamp} {
+		r.transactions.suspension = suspensionTable{}
+		r.transactions.suspension.AddProposal(proposalID{}, &transaction.Suspension[*proposal]{Position: suspended}, nil, r.now.Monotonic-age, 0)
 		if actual := r.computeLastSuspendedTime(); actual != expected {
 			t.Errorf("computeLastSuspendedTime returned %v at %v after the suspension; expected %v", actual, age, expected)
 		}

@@ -1,31 +1,30 @@
 package replica
 
 import (
+	"encoding/hex"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func (*logMachine) GetExchangeRow([]byte) []byte { return nil }
 
-// FuzzExchange checks that no exchange message makes a replica panic, and no input the decoders of rows and collections.
+// FuzzExchange checks that no exchange message makes a replica panic, and no input the decoder of suspended proposals.
 func FuzzExchange(f *testing.F) {
-	coded := format{siteCount: testSiteCount}
-	for kind := range itemKindCount {
-		item := exchangeItem{kind: kind, refusal: OutcomeNoQuorum, query: query{attempt: 1, consumer: participant{1, 1}}, answer: answer{input: []byte("input")}}
-		f.Add(appendEncoded(nil, &item, coded.serializeExchangeItem))
+	const offer, query, answer = "000700000000000000010200000000000000030464140e10", "020100000000000000000101028001020506", "03000100000000000000010205696e707574"
+	f.Add(EncodeRefusal(7, OutcomeNoQuorum))
+	for _, message := range []string{offer, query, answer} {
+		encoded, err := hex.DecodeString(message)
+		testutil.RequireNoError(f, err)
+		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		a, _, _ := startNodes(t, buildTestPlan(true))
-		a.transactions.exchange.send = func(slotmap.PartitionID, knowledge.Site, []byte) bool { return true }
 		_ = a.ReceiveExchange(a.now, 1, a.site, input)
 		a.StartExecution(a.now)
-		_ = decodeInto(input, &inputRow{}, serializeInputRow)
-		_ = decodeInto(input, &collection{}, serializeCollection)
-		_ = decodeInto(input, &suspendedProposal{}, coded.serializeSuspendedProposal)
-		(&proposal{payload: input}).decodeEnvelope()
+		_ = codec.DecodeInto(input, &suspendedProposal{}, a.format.serializeSuspendedProposal)
 	})
 }
 

@@ -93,7 +93,7 @@ func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 		r.recordResolution(p)
 	}
 	if state == stateNoEffect {
-		r.transactions.inputLog.dependencies.addProposal(p)
+		r.transactions.inputLog.AddProposal(p.keys, p.isPiece)
 	}
 	if p.request != nil {
 		r.resolveAttempt(p.request, state)

@@ -113,7 +113,7 @@ func (r *Replica) NotifySynced(now Clock, offset LogOffset) {
 	} else if len(r.flush.output.Record) > 0 {
 		r.flush.slowSyncCount = 0
 	}
-	r.transactions.inputLog.dependencies.recordSync()
+	r.transactions.inputLog.RecordSync()
 	r.deliverOwnPaxosMessages()
 }
 

@@ -55,42 +55,16 @@ type entryRun struct {
 	entries []*entry
 }
 
-func appendEncoded[T any](buffer []byte, value *T, code func(*codec.Coder, *T)) []byte {
-	encoder := codec.NewEncoder(buffer)
-	code(encoder, value)
-	return encoder.GetBytes()
-}
-
-func decodeInto[T any](encoded []byte, value *T, code func(*codec.Coder, *T)) error {
-	decoder := codec.NewDecoder(encoded)
-	code(decoder, value)
-	return decoder.Finish()
-}
-
 func (f format) getStreamCount() int { return laneCount * f.siteCount }
 
-// serializeBounded serializes a value that must be below limit.
-func serializeBounded[T ~uint8](c *codec.Coder, value *T, limit int, name string) {
-	codec.Unsigned(c, value)
-	if int(*value) >= limit {
-		c.Fail("%s %d is not below %d", name, *value, limit)
-		*value = 0
-	}
-}
-
 func (f format) serializeSite(c *codec.Coder, site *knowledge.Site) {
-	serializeBounded(c, site, f.siteCount, "site")
+	codec.Bounded(c, site, f.siteCount, "site")
 }
 
 func serializeCounters[T ~uint64](c *codec.Coder, counters []T) {
 	for index := range counters {
 		codec.Unsigned(c, &counters[index])
 	}
-}
-
-func serializePosition(c *codec.Coder, position *order.Position, base order.Timestamp) {
-	codec.Unsigned(c, &position.Epoch)
-	codec.Signed(c, &position.Timestamp, base)
 }
 
 // serializeCoarseTimestamp serializes MaxTimestamp or a result of truncateTimestamp, relative to base.
@@ -146,7 +120,7 @@ func (f format) serializeData(c *codec.Coder, coded *data) {
 
 func (f format) serializeProposalID(c *codec.Coder, id *proposalID) {
 	codec.Unsigned(c, &id.epoch)
-	serializeBounded(c, &id.stream, f.getStreamCount(), "stream")
+	codec.Bounded(c, &id.stream, f.getStreamCount(), "stream")
 	codec.Unsigned(c, &id.sequence)
 }
 
@@ -197,9 +171,9 @@ func (f format) serializeEntry(c *codec.Coder, coded *entry) {
 	}
 	serializeCounters(c, coded.known[:f.siteCount])
 	codec.Slice(c, &coded.exceptions, func(c *codec.Coder, exception *voteException) {
-		serializeBounded(c, &exception.stream, f.getStreamCount(), "stream")
+		codec.Bounded(c, &exception.stream, f.getStreamCount(), "stream")
 		serializeSequenceRange(c, &exception.sequenceRange)
-		serializeBounded(c, &exception.kind, int(voteReject)+1, "vote kind")
+		codec.Bounded(c, &exception.kind, int(voteReject)+1, "vote kind")
 	})
 }
 
@@ -213,7 +187,7 @@ func (f format) serializeSeal(c *codec.Coder, coded *seal) {
 }
 
 func (f format) serializeBase(c *codec.Coder, coded *base) {
-	serializePosition(c, &coded.truncationPosition, 0)
+	order.SerializePosition(c, &coded.truncationPosition, 0)
 	f.serializeConfiguration(c, &coded.configuration)
 	if coded.configuration.Epoch != coded.truncationPosition.Epoch {
 		c.Fail("base at epoch %d has the configuration of epoch %d", coded.truncationPosition.Epoch, coded.configuration.Epoch)

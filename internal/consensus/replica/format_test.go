@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
@@ -82,7 +84,7 @@ const goldenInput = "partner input"
 func buildGoldenImage(t *testing.T) diskImage {
 	n, image := runRecordedHistory(t)
 	n.format.readClusterVersion = func() formats.Cluster { return formats.MaxCluster }
-	n.retainPartnerInputs(&piece{envelope: envelope{attempt: 1, participants: []participant{{0, 1}, {1, 1}}}, inputs: [][]byte{nil, []byte(goldenInput)}})
+	n.retainPartnerInputs(transaction.PartnerInputs{Attempt: 1, Inputs: [][]byte{nil, []byte(goldenInput)}}, genesis)
 	n.markMetadataChanged()
 	n.sendTo()
 	for _, written := range n.records[len(image.Records):] {
@@ -153,13 +155,13 @@ func checkImageEncoding(t *testing.T, image diskImage) {
 	f := format{siteCount: testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record
-		if err := decodeInto(encoded, &decoded, f.serializeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.serializeRecord), encoded) {
+		if err := codec.DecodeInto(encoded, &decoded, f.serializeRecord); err != nil || !bytes.Equal(codec.AppendEncoded(nil, &decoded, f.serializeRecord), encoded) {
 			t.Errorf("record %d does not encode to the same bytes; its decoding error is %v", index, err)
 		}
 	}
 	var decoded checkpointMetadata
 	metadata := image.Checkpoint.Metadata
-	if err := decodeInto(metadata, &decoded, f.serializeCheckpointMetadata); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.serializeCheckpointMetadata), metadata) {
+	if err := codec.DecodeInto(metadata, &decoded, f.serializeCheckpointMetadata); err != nil || !bytes.Equal(codec.AppendEncoded(nil, &decoded, f.serializeCheckpointMetadata), metadata) {
 		t.Errorf("the checkpoint metadata does not encode to the same bytes; its decoding error is %v", err)
 	}
 }

@@ -20,8 +20,8 @@ func TestRunsCopiedFromFramesEqualEncodedOnes(t *testing.T) {
 	requireCondition(t, copyFromFrame(codec.NewEncoder(nil), framed[1:]) == minFramedCount-1, "a copy ends with its frame")
 	for start := range plain {
 		for end := start; end <= len(plain); end++ {
-			expected := appendEncoded(nil, &proposalRun{proposals: plain[start:end]}, f.serializeProposalRun)
-			if actual := appendEncoded(nil, &proposalRun{proposals: framed[start:end]}, f.serializeProposalRun); !bytes.Equal(actual, expected) {
+			expected := codec.AppendEncoded(nil, &proposalRun{proposals: plain[start:end]}, f.serializeProposalRun)
+			if actual := codec.AppendEncoded(nil, &proposalRun{proposals: framed[start:end]}, f.serializeProposalRun); !bytes.Equal(actual, expected) {
 				t.Fatalf("proposals %d to %d are copied as %x; expected %x", start, end, actual, expected)
 			}
 		}

@@ -30,8 +30,8 @@ func FuzzDecodeMessage(f *testing.F) {
 			requireCondition(t, errors.Is(err, codec.ErrMalformed), "the error wraps codec.ErrMalformed")
 			return
 		}
-		encoded := appendEncoded(nil, message, code)
-		if message, err = decodeTestMessage(encoded); err != nil || !bytes.Equal(appendEncoded(nil, message, code), encoded) {
+		encoded := codec.AppendEncoded(nil, message, code)
+		if message, err = decodeTestMessage(encoded); err != nil || !bytes.Equal(codec.AppendEncoded(nil, message, code), encoded) {
 			t.Fatalf("the encoding %x is not stable; its decoding error is %v", encoded, err)
 		}
 	})

@@ -101,7 +101,8 @@ func buildTestPlan(hasEarlyVotes bool, acceptors ...knowledge.SiteSet) Plan {
 func buildTestOptions(site knowledge.Site, machine StateMachine, lastID *uint64) Options {
 	limits := NewLimits(flushInterval)
 	limits.ActiveInterval, limits.IdleInterval = flushInterval, flushInterval
-	return Options{Site: site, SiteCount: testSiteCount, Machine: machine, Limits: limits, Random: func() uint64 {
+	dropExchange := func(slotmap.PartitionID, knowledge.Site, []byte) bool { return true }
+	return Options{Site: site, SiteCount: testSiteCount, Machine: machine, Limits: limits, SendExchange: dropExchange, Random: func() uint64 {
 		*lastID++
 		return *lastID
 	}}

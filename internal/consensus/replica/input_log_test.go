@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -14,11 +16,11 @@ import (
 func (n *testNode) listLoggedInputs(t *testing.T, releasedBelow LogOffset) (inputs []string) {
 	for _, written := range n.records[releasedBelow-1:] {
 		var decoded record
-		testutil.RequireNoError(t, decodeInto(written.Data, &decoded, n.format.serializeRecord))
+		testutil.RequireNoError(t, codec.DecodeInto(written.Data, &decoded, n.format.serializeRecord))
 		for _, encoded := range decoded.inputs {
-			var logged partnerInputs
-			testutil.RequireNoError(t, decodeInto(encoded, &logged, serializePartnerInputs))
-			inputs = append(inputs, strings.TrimSpace(string(logged.inputs[1])))
+			var logged transaction.PartnerInputs
+			testutil.RequireNoError(t, codec.DecodeInto(encoded, &logged, transaction.SerializePartnerInputs))
+			inputs = append(inputs, strings.TrimSpace(string(logged.Inputs[1])))
 		}
 	}
 	return inputs
@@ -28,8 +30,7 @@ func TestRuleX25LogHasPartnerInputsUntilTheirResultsAreDurable(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false, 0b011))
 	padding := strings.Repeat(" ", a.limits.WindowBytes/8) // A record then has the inputs of one piece.
 	addPiece := func(input string) {
-		participants := []participant{{0, 1}, {1, 1}}
-		a.retainPartnerInputs(&piece{envelope: envelope{attempt: order.KeyHash(len(input)), participants: participants}, inputs: [][]byte{[]byte("own"), []byte(input + padding)}})
+		a.retainPartnerInputs(transaction.PartnerInputs{Attempt: order.KeyHash(len(input)), Inputs: [][]byte{nil, []byte(input + padding)}}, genesis)
 	}
 	releasedBelow := LogOffset(1)
 	requireInputs := func(step string, expected ...string) {

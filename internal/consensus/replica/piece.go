@@ -1,46 +1,11 @@
 package replica
 
 import (
-	"slices"
-	"time"
-
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
-// This file executes pieces (rules X4 to X6). A piece runs once for its own input, and again when it has its partners'.
-// It leads the queues of its keys meanwhile.
-
-// piece is a proposal of an attempt, with what this replica knows of the attempt's inputs.
-type piece struct {
-	envelope
-	proposal *proposal // nil once it is finished
-	ownIndex int
-	inputs   [][]byte // by participant
-	// hasNewInput is set if a partner's input has grown since the last task.
-	hasNewInput bool
-	isVoid      bool
-	// isCollected means that a missing input no longer exists (rule X11).
-	isCollected bool
-	// coveredAt is the first tick at which the frontier covered the piece, or zero.
-	coveredAt, queriedAt time.Duration
-	publishedAt          time.Duration // of the own input
-	peerQueryCount       int
-}
-
-// pieceTable has the pieces by their attempts.
-//
-// Invariant: pending has each pending or running piece that is at the position of its envelope.
-type pieceTable struct {
-	pending map[attemptID]*piece
-	// arrivals has the pending pieces, and those that have finished since the last tick.
-	arrivals []*piece
-	// finished supplies this partition's other replicas, even if no replica of a partner runs.
-	finished     expiringMap[attemptID, *piece]
-	earlyAnswers expiringMap[attemptID, []answer]
-	// lastPositions has the highest position of a piece with each partner.
-	lastPositions map[slotmap.PartitionID]order.Position
-}
+// This file executes pieces (rules X4 to X6).
 
 // pieceTask is the part of a task for a piece.
 type pieceTask struct {
@@ -50,92 +15,65 @@ type pieceTask struct {
 	result     order.PieceResult
 }
 
-func (c *piece) hasPartnerInputs() bool {
-	for index, input := range c.inputs {
-		if input == nil && index != c.ownIndex {
-			return false
-		}
+// These three methods implement transaction.Proposal.
+
+func (p *proposal) IsInBatch() bool      { return p.isInBatch }
+func (p *proposal) IsSuspended() bool    { return p.isSuspended }
+func (p *proposal) LeadsAllQueues() bool { return p.schedule.LeadsAllQueues() }
+
+// getCommand returns the part of the payload that the state machine reads.
+func (p *proposal) getCommand() []byte {
+	if p.isPiece || p.isCollection {
+		return p.unwrapCommand()
 	}
-	return true
+	return p.payload
 }
 
-func (c *piece) isRunnable() bool {
-	return c.inputs[c.ownIndex] == nil || c.hasNewInput && c.hasPartnerInputs()
+func (p *proposal) unwrapCommand() []byte {
+	if !p.isPiece {
+		return nil
+	}
+	return transaction.UnwrapCommand(p.payload)
 }
 
-func (t *pieceTable) findPiece(p *proposal) *piece {
-	if found := t.pending[p.decodeAttemptID()]; found != nil && found.proposal == p {
-		return found
-	}
-	return nil
+// findPiece returns nil unless p is pending or running, and at the position of its envelope.
+func (r *Replica) findPiece(p *proposal) *transaction.Subtransaction {
+	return r.transactions.exchange.FindSubtransaction(p, p.payload)
 }
 
 // addPiece runs when the piece p becomes pending.
 func (r *Replica) addPiece(p *proposal) {
-	t, added := &r.transactions.pieces, &piece{envelope: p.decodeEnvelope(), proposal: p}
 	r.transactions.isUsed = true
-	if added.ownIndex = added.findParticipant(r.transactions.partition); added.ownIndex < 0 || added.getPosition(added.ownIndex) != p.getPosition() {
-		if r.counters.LatePieces++; p.request != nil { // Rule X3.
-			r.resolveAttempt(p.request, stateNoEffect)
-		}
+	if r.transactions.exchange.AddSubtransaction(p, p.getPosition(), p.payload) {
 		return
 	}
-	added.inputs, t.arrivals = make([][]byte, len(added.participants)), append(t.arrivals, added)
-	putEntry(&t.pending, added.attempt, added)
-	for _, partner := range added.participants {
-		if t.lastPositions[partner.partition].IsBefore(p.getPosition()) {
-			putEntry(&t.lastPositions, partner.partition, p.getPosition())
-		}
-	}
-	for _, early := range t.earlyAnswers.takeValue(added.attempt) {
-		added.recordAnswer(&early)
+	if r.counters.LatePieces++; p.request != nil { // Rule X3.
+		r.resolveAttempt(p.request, stateNoEffect)
 	}
 }
 
-func (c *piece) recordAnswer(received *answer) {
-	switch index := c.findParticipant(received.producer); {
-	case index < 0 || index == c.ownIndex:
-	case received.kind == answerVoid:
-		c.isVoid = true
-	case received.kind == answerCollected:
-		c.isCollected = true
-	case len(received.input) > len(c.inputs[index]):
-		if c.proposal.isInBatch {
-			c.inputs = slices.Clone(c.inputs)
-		}
-		c.inputs[index], c.hasNewInput, c.isCollected = received.input, true, false
-	}
+func (h transactionHost) ResumeSubtransaction(c *transaction.Subtransaction) {
+	h.replica.resumePiece(c.Proposal.(*proposal), c)
 }
 
-// applyAnswer passes an answer to its piece, which may arrive later.
-func (r *Replica) applyAnswer(received *answer) {
-	t := &r.transactions.pieces
-	if c := t.pending[received.attempt]; c != nil {
-		c.recordAnswer(received)
-		r.resumePiece(c)
-	} else if t.finished.findValue(received.attempt) == nil {
-		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input), r.limits.ExchangeCacheBytes)
-	}
-}
-
-func (r *Replica) resumePiece(c *piece) {
-	switch p := c.proposal; {
+func (r *Replica) resumePiece(p *proposal, c *transaction.Subtransaction) {
+	switch {
 	case p.state != stateCommitted || p.isInBatch:
-	case p.schedule.LeadsAllQueues() && (c.isVoid || c.isRunnable()):
+	case p.schedule.LeadsAllQueues() && (c.IsVoid() || c.IsRunnable()):
 		r.scheduler.OfferCandidate(p.getItem())
-	case c.isVoid && p.request != nil:
+	case c.IsVoid() && p.request != nil:
 		r.resolveAttempt(p.request, stateNoEffect)
 	}
 }
 
 // preparePieceTask returns nil if p, which leads its queues, is void or must wait for an input.
 func (r *Replica) preparePieceTask(p *proposal) *pieceTask {
-	switch c := r.transactions.pieces.findPiece(p); {
+	switch c := r.findPiece(p); {
 	case p.isInBatch:
-	case c == nil || c.isVoid:
+	case c == nil || c.IsVoid():
 		r.resolveProposal(p, stateNoEffect)
-	case c.isRunnable():
-		return &pieceTask{inputs: c.inputs, isDequeued: c.hasPartnerInputs()}
+	case c.IsRunnable():
+		return &pieceTask{inputs: c.GetInputs(), isDequeued: c.HasPartnerInputs()}
 	}
 	return nil
 }
@@ -152,7 +90,7 @@ func (r *Replica) finishTransactionTask(t *task) bool {
 	p := t.proposal
 	switch {
 	case p.isCollection:
-		r.applyCollection(p)
+		r.counters.CollectedInputs += r.transactions.exchange.Rows.ApplyGarbageCollection(p.getPosition(), p.payload)
 	case p.isPiece && !r.finishPieceTask(t):
 		return false
 	case len(t.undeclared) > 0:
@@ -166,21 +104,17 @@ func (r *Replica) finishTransactionTask(t *task) bool {
 // finishPieceTask reports whether the piece has a reply or undeclared keys.
 func (r *Replica) finishPieceTask(t *task) bool {
 	p, result := t.proposal, &t.piece.result
-	c := r.transactions.pieces.findPiece(p)
-	c.hasNewInput = &c.inputs[0] != &t.piece.inputs[0]
-	if len(result.Input) > len(c.inputs[c.ownIndex]) {
-		c.inputs[c.ownIndex], c.publishedAt = result.Input, r.now.Monotonic
-		r.publishAnswer(c, answer{kind: answerInput, input: result.Input})
-	}
+	c := r.findPiece(p)
+	r.transactions.exchange.RecordExecution(c, t.piece.inputs, result.Input)
 	switch {
 	case !result.IsFinished:
 		r.revertExecution(p)
-		r.resumePiece(c)
+		r.resumePiece(p, c)
 		return false
 	case !result.HasEffect && len(result.Undeclared) == 0:
 		r.resolveProposal(p, stateNoEffect)
 		return false
-	case result.HasEffect && (!t.piece.isDequeued || c.isVoid):
+	case result.HasEffect && (!t.piece.isDequeued || c.IsVoid()):
 		failInvariant("the piece at %v has taken effect, but lacks an input or is void", t.position)
 	}
 	return true
@@ -188,31 +122,18 @@ func (r *Replica) finishPieceTask(t *task) bool {
 
 // finishPiece follows the final state of p.
 func (r *Replica) finishPiece(p *proposal) {
-	t := &r.transactions.pieces
-	c := t.findPiece(p)
-	if c == nil {
+	c, exchange := r.findPiece(p), &r.transactions.exchange
+	switch {
+	case c == nil:
 		return
-	}
-	delete(t.pending, c.attempt)
-	c.proposal = nil
-	size := 0
-	for _, input := range c.inputs {
-		size += len(input)
-	}
-	switch p.state {
-	case stateRestored:
+	case p.state == stateRestored:
+		exchange.DropSubtransaction(c)
 		return
-	case stateExecuted:
+	case p.state == stateExecuted:
 		r.counters.ExecutedPieces++
-		r.transactions.rows.putInput(c)
-		r.transactions.inputRetention.addPiece(p.getPosition(), size)
 	default:
 		r.counters.VoidPieces++
-		if !c.isVoid {
-			r.publishAnswer(c, answer{kind: answerVoid})
-		}
-		c.isVoid = true
 	}
-	r.retainPartnerInputs(c)
-	t.finished.putValue(c.attempt, c, size, r.limits.ExchangeCacheBytes)
+	exchange.FinishSubtransaction(c, p.state == stateExecuted)
+	r.retainPartnerInputs(c.GetPartnerInputs(), c.GetPosition())
 }

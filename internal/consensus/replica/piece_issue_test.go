@@ -5,30 +5,29 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 // submitPiece starts a transaction with partition 1, whose offers the test makes.
-func (n *testNode) submitPiece(id uint64, timeout time.Duration) *negotiation {
-	n.transactions.exchange.send = func(slotmap.PartitionID, knowledge.Site, []byte) bool { return true }
+func (n *testNode) submitPiece(id uint64, timeout time.Duration) *transaction.Negotiation {
 	n.Submit(n.getClock(), Request{
 		Keys: []order.KeyHash{order.KeyHash(id)}, Payload: []byte("piece"), Deadline: n.monotonic + timeout, Done: func(Result) {},
 		Transaction: &Transaction{ID: id, Partitions: []slotmap.PartitionID{0, 1}},
 	})
 	n.StartExecution(n.getClock())
-	return n.transactions.negotiations.submitted[id]
+	return n.transactions.negotiator.FindNegotiation(id)
 }
 
 // offerRetryLane also states that the last attempt of piece is void.
-func (n *testNode) offerRetryLane(piece *negotiation, round uint32, lead time.Duration) {
-	n.receiveOffer(piece.ID, offer{partition: 1, round: round, nonce: 1, voidAttempt: piece.agreement.attempt, epoch: 1, retryLead: lead})
+func (n *testNode) offerRetryLane(piece *transaction.Negotiation, round uint32, lead time.Duration) {
+	n.transactions.negotiator.ReceiveOffer(piece.ID, transaction.Offer{Partition: 1, Round: round, Nonce: 1, VoidAttempt: piece.GetAgreement().Attempt, Epoch: 1, RetryLead: lead})
 	n.StartExecution(n.getClock())
 }
 
 // passOfferMargin flushes until the margin of any round has elapsed.
 func (n *testNode) passOfferMargin() {
-	for range 2 * offerMargin << maxLeadDoublings / flushInterval {
+	for range 2 * transaction.OfferMargin << maxLeadDoublings / flushInterval {
 		n.sendTo()
 	}
 }
@@ -41,17 +40,17 @@ func TestPieceWithALongLeadMakesNoOtherPieceLate(t *testing.T) {
 		if !isShortLeadFirst {
 			a.offerRetryLane(long, 0, longLead)
 		}
-		for index, piece := range []*negotiation{short, expiring} {
+		for index, piece := range []*transaction.Negotiation{short, expiring} {
 			partnerHorizon := a.now.Timestamp.Add(longLead/2 + time.Duration(1+index)*shortLead)
-			a.receiveOffer(piece.ID, offer{partition: 1, epoch: 1, minimum: partnerHorizon, retryLead: shortLead})
+			a.transactions.negotiator.ReceiveOffer(piece.ID, transaction.Offer{Partition: 1, Epoch: 1, Minimum: partnerHorizon, RetryLead: shortLead})
 		}
 		a.offerRetryLane(long, 0, longLead)
 		a.passOfferMargin()
-		for _, piece := range []*negotiation{short, long} {
-			issued := piece.request.attempt
-			requireCondition(t, issued != nil && issued.timestamp == piece.agreement.timestamp, "the piece is issued at its agreed timestamp")
+		for _, piece := range []*transaction.Negotiation{short, long} {
+			issued := getNegotiatedRequest(piece).attempt
+			requireCondition(t, issued != nil && issued.timestamp == piece.GetAgreement().Timestamp, "the piece is issued at its agreed timestamp")
 		}
-		requireCondition(t, expiring.request.attempt == nil, "no piece is issued at a timestamp after its deadline")
+		requireCondition(t, getNegotiatedRequest(expiring).attempt == nil, "no piece is issued at a timestamp after its deadline")
 	}
 }
 
@@ -64,11 +63,11 @@ func TestLeadOfAPieceCoversTheHorizonAndIsNotDoubledByItsPartner(t *testing.T) {
 	for round := range uint32(4) {
 		a.offerRetryLane(piece, round, lead)
 		a.passOfferMargin()
-		requireCondition(t, piece.round == round && piece.isIn(stateAssigned) && piece.agreement.retryLead == lead, "each round is issued with the same lead")
+		requireCondition(t, piece.GetRound() == round && piece.IsAssigned() && piece.GetAgreement().RetryLead == lead, "each round is issued with the same lead")
 	}
 	a.offerRetryLane(a.submitPiece(2, time.Second), 0, 8*lead)
 	a.passOfferMargin()
 	a.offerRetryLane(piece, 4, lead)
 	a.passOfferMargin()
-	requireCondition(t, piece.round == 4 && piece.isIn(stateAssigned), "the piece does not wait until the clock reaches the horizon")
+	requireCondition(t, piece.GetRound() == 4 && piece.IsAssigned(), "the piece does not wait until the clock reaches the horizon")
 }

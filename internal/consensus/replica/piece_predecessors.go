@@ -4,23 +4,21 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 // A session's request behind a piece has no attempt until that piece is issued. If the session's next piece waited for that attempt,
 // a pipeline would advance by one piece for each negotiation. So it offers at once, and assigns such requests just below its timestamp.
 
-// maxInterleavedCount bounds those requests for one piece. The times of a replica's offers leave a timestamp for each.
-const maxInterleavedCount = 16
-
-// listInterleavedRequests returns, in their order, the direct and indirect predecessors of the piece n that it can assign in s.
+// listInterleavedRequests returns, in their order, the direct and indirect predecessors of piece that it can assign in s.
 // A delegate would choose their timestamps itself. A piece that keeps failing waits for them, since they may be the cause.
-func (r *Replica) listInterleavedRequests(n *negotiation, s *stream) (interleaved []*request) {
-	if s.origin != r.site || s.id.getLane() != mainLane || n.round > maxLeadDoublings {
+func (r *Replica) listInterleavedRequests(piece *request, s *stream) (interleaved []*request) {
+	if s.origin != r.site || s.id.getLane() != mainLane || piece.negotiation.GetRound() > maxLeadDoublings {
 		return nil
 	}
-	for index, successor := 0, n.request; ; index, successor = index+1, interleaved[index] {
+	for index, successor := 0, piece; ; index, successor = index+1, interleaved[index] {
 		for _, q := range successor.predecessors {
-			if len(interleaved) < maxInterleavedCount && !slices.Contains(interleaved, q) && r.canInterleave(q, s) {
+			if len(interleaved) < transaction.MaxInterleavedCount && !slices.Contains(interleaved, q) && r.canInterleave(q, s) {
 				interleaved = append(interleaved, q)
 			}
 		}
@@ -39,10 +37,10 @@ func (r *Replica) canInterleave(q *request, s *stream) bool {
 		!q.hasReturnedPredecessor() && !r.isRefusedForPartner(&q.Request) && (q.IsAbandoned == nil || !q.IsAbandoned())
 }
 
-// assignInterleavedRequests precedes the assignment of the piece n in s, and reports whether its timestamp is still free.
-func (r *Replica) assignInterleavedRequests(n *negotiation, s *stream) bool {
-	interleaved := r.listInterleavedRequests(n, s)
-	bound := n.agreement.timestamp - order.Timestamp(len(interleaved)+1)*timestampStep
+// assignInterleavedRequests precedes the assignment of piece in s, and reports whether its timestamp is still free.
+func (r *Replica) assignInterleavedRequests(piece *request, s *stream) bool {
+	interleaved := r.listInterleavedRequests(piece, s)
+	bound := piece.negotiation.GetAgreement().Timestamp - order.Timestamp(len(interleaved)+1)*order.TimestampStep
 	if len(interleaved) > 0 && bound < s.horizon {
 		return false
 	}

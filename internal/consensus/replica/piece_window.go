@@ -5,47 +5,39 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
-// The pieces on one key execute one for each exchange of inputs, however idle the processors are, so admission does not notice
-// their queue. Each site therefore has a window for each key. See journal/design/transaction-routing.md.
-const (
-	// InitialPieceWindow is the number of pieces by which those in flight may exceed those that have recently executed.
-	InitialPieceWindow = 512
-	// backloggedPieceWindow replaces it while the key's queue is over maxKeyBacklog behind the frontier.
-	backloggedPieceWindow = 32
-	maxKeyBacklog         = 100 * time.Millisecond
-	// targetKeyBacklog is added to the round for the period of recent executions, and so is the backlog under overload.
-	targetKeyBacklog = suspensionDelay / 5
-)
+// This file refuses and delays requests on the keys with a long queue of pieces. See journal/design/transaction-routing.md.
 
-// pieceWindow belongs to a key with unanswered pieces of this site.
-type pieceWindow struct {
-	inFlightCount int
-	// executedCount decays exponentially from executedAt.
-	executedCount float64
-	executedAt    time.Duration
-}
+// InitialPieceWindow is the number of pieces on one key that a site accepts at once.
+const InitialPieceWindow = transaction.InitialWindow
 
 // exceedsPieceWindow reports whether a piece on keys must be refused.
 func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
-	backlogBound := order.Position{Epoch: r.positions.frontier.Epoch, Timestamp: r.positions.frontier.Timestamp.Add(-maxKeyBacklog)}
 	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		w := r.transactions.windows[key]
-		excessCount := w.inFlightCount - int(w.executedCount)
-		if excessCount < backloggedPieceWindow {
-			return false
-		}
-		queue := r.scheduler.GetQueue(key)
-		return excessCount > InitialPieceWindow || len(queue) > 0 && queue[0].Position.IsBefore(backlogBound)
+		return r.transactions.windows.IsExceeded(key, r.positions.frontier, func(bound order.Position) bool {
+			queue := r.scheduler.GetQueue(key)
+			return len(queue) > 0 && queue[0].Position.IsBefore(bound)
+		})
 	})
+}
+
+// enterPieceWindows counts a piece until its answer.
+func (r *Replica) enterPieceWindows(piece *Request) {
+	keys, done := slices.Clone(piece.Keys), piece.Done
+	r.transactions.windows.AddRequest(keys)
+	piece.Done = func(result Result) {
+		r.transactions.windows.RemoveRequest(keys, result.Outcome == OutcomeExecuted, r.now.Monotonic, r.roundTimeout)
+		done(result)
+	}
 }
 
 // exceedsKeyBacklog reports whether a piece on keys must be refused because pieces on many keys wait for each other, which fills no
 // window. The limit is from one round to two. It derives from the random ID, so that all participants refuse the same transactions.
-func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, transaction *Transaction) bool {
+func (r *Replica) exceedsKeyBacklog(keys []order.KeyHash, submitted *Transaction) bool {
 	round := max(r.roundTimeout, minRoundTimeout)
-	return r.arePartnersExecuting(transaction.Partitions, r.now.Monotonic-minRoundTimeout) && r.hasKeyBacklog(keys, round+time.Duration(transaction.ID%uint64(round)))
+	return r.transactions.exchange.ArePartnersExecuting(submitted.Partitions, r.now.Monotonic-minRoundTimeout) && r.hasKeyBacklog(keys, round+time.Duration(submitted.ID%uint64(round)))
 }
 
 // exceedsRemainingTime reports whether a proposal of q, which is no piece, could time out behind pieces, with an unknown outcome.
@@ -57,7 +49,7 @@ func (r *Replica) exceedsRemainingTime(q *request) bool {
 
 // findExcessiveBacklog returns a key for which exceedsRemainingTime holds.
 func (r *Replica) findExcessiveBacklog(q *request) (key order.KeyHash, isFound bool) {
-	if len(r.transactions.pieces.pending) == 0 || q.Transaction != nil || q.isCollection {
+	if !r.transactions.exchange.HasPendingSubtransactions() || q.Transaction != nil || q.isCollection {
 		return 0, false
 	}
 	remainingFraction := min(float64(q.deadline-r.now.Monotonic)/float64(r.limits.RequestTimeout), 1)
@@ -81,31 +73,11 @@ func (r *Replica) findBackloggedKey(keys []order.KeyHash, limit time.Duration) (
 	return 0, false
 }
 
-// enterPieceWindows counts a piece until its answer.
-func (r *Replica) enterPieceWindows(piece *Request) {
-	t, keys, done := &r.transactions, slices.Clone(piece.Keys), piece.Done
-	for _, key := range keys {
-		w := t.windows[key]
-		w.inFlightCount++
-		putEntry(&t.windows, key, w)
+// isQueuedBehindPieces reports whether q has waited for its partners, its predecessors or the queues of its keys while pieces executed.
+func (r *Replica) isQueuedBehindPieces(q *request) bool {
+	if q.Transaction != nil {
+		return r.transactions.exchange.ArePartnersExecuting(q.Transaction.Partitions, q.arrivalTime)
 	}
-	piece.Done = func(result Result) {
-		for _, key := range keys {
-			r.leavePieceWindow(key, result.Outcome == OutcomeExecuted)
-		}
-		done(result)
-	}
-}
-
-func (r *Replica) leavePieceWindow(key order.KeyHash, isExecuted bool) {
-	windows, period := r.transactions.windows, r.roundTimeout+targetKeyBacklog
-	w := windows[key]
-	if w.inFlightCount--; w.inFlightCount == 0 {
-		delete(windows, key)
-		return
-	}
-	if isExecuted {
-		w.executedCount, w.executedAt = 1+w.executedCount*float64(period)/float64(period+r.now.Monotonic-w.executedAt), r.now.Monotonic
-	}
-	windows[key] = w
+	return r.transactions.exchange.IsAnyPartnerExecuting(q.arrivalTime) &&
+		(len(q.predecessors) > 0 || !q.isCollection && r.hasKeyBacklog(r.listAwaitedKeys(q), 0) && !r.isRefusedForPartner(&q.Request))
 }

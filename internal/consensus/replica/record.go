@@ -23,7 +23,7 @@ type record struct {
 	// metadata is present if it changed. The last one in the log supersedes all others.
 	metadata *metadata
 	data
-	inputs [][]byte // each is an encoded partnerInputs
+	inputs [][]byte // each is an encoded transaction.PartnerInputs
 }
 
 // metadata is all durable state other than proposals and entries.
@@ -51,7 +51,7 @@ func (r *Replica) selectRecordVersion() uint8 {
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
 	stored, newBytes := r.collectUnstoredData()
-	inputs := r.transactions.inputLog.collectUnlogged(r.limits.WindowBytes / 8)
+	inputs := r.transactions.inputLog.CollectUnlogged(r.limits.WindowBytes / 8)
 	r.continueRewrite(&stored, newBytes)
 	built := record{formatVersion: r.selectRecordVersion(), version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored, inputs: inputs}
 	for site := range r.peers {
@@ -60,9 +60,9 @@ func (r *Replica) encodeRecord() {
 	r.flush.output.ReleaseBelow = 0
 	if r.flush.isMetadataChanged {
 		built.metadata, r.flush.isMetadataChanged = r.buildMetadata(), false
-		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.transactions.inputLog.limitOffset(r.flush.syncedOffset)), r.flush.rewrite.finishedOffset)
+		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(LogOffset(r.transactions.inputLog.LimitOffset(uint64(r.flush.syncedOffset)))), r.flush.rewrite.finishedOffset)
 	}
-	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.serializeRecord)
+	r.flush.output.Record = codec.AppendEncoded(r.flush.output.Record[:0], &built, r.format.serializeRecord)
 	r.spareRuns = stored.clearRuns()
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	var inputs [][]byte
 	for index := range records {
 		last = record{}
-		if err := decodeInto(records[index].Data, &last, r.format.serializeRecord); err != nil {
+		if err := codec.DecodeInto(records[index].Data, &last, r.format.serializeRecord); err != nil {
 			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
 		}
 		latest, inputs = cmp.Or(last.metadata, latest), append(inputs, last.inputs...)
@@ -133,7 +133,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	for site := range r.peers {
 		r.peers[site].observedVersions = slices.Clone(last.observedVersions[site])
 	}
-	return r.replayInputs(inputs)
+	return r.transactions.exchange.ReplayInputs(inputs)
 }
 
 func (r *Replica) restoreMetadata(restored *metadata) {

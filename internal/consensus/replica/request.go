@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 const (
@@ -57,7 +58,7 @@ type request struct {
 	slotKeys   []order.KeyHash // nil until listSlotKeys sets it
 	waitQueue  *waitQueue      // see waitQueueTable
 	// These two are for a piece. isPaced is set once the links could take it.
-	negotiation *negotiation
+	negotiation *transaction.Negotiation
 	isPaced     bool
 }
 
@@ -121,7 +122,7 @@ func (r *Replica) convertToProposal(q *request) {
 func (r *Replica) queueForAssignment(q *request) {
 	if r.requests.addUnassigned(q); q.Transaction != nil {
 		r.transactions.isUsed = true
-		r.transactions.negotiations.queueRequest(q)
+		q.negotiation = r.transactions.negotiator.QueueRequest(q.Transaction, q)
 		return
 	}
 	r.cadence.scheduleMessages(r.site)
@@ -345,7 +346,7 @@ func (r *Replica) explainTimeout(q *request) Outcome {
 func (r *Replica) finishRequest(q *request) {
 	r.reads.watches.endWatch(q)
 	if q.negotiation != nil {
-		delete(r.transactions.negotiations.submitted, q.negotiation.ID)
+		r.transactions.negotiator.RemoveNegotiation(q.negotiation)
 	}
 	r.requests.removeRequest(q)
 	if len(r.requests.unassigned) > 0 {

@@ -62,3 +62,11 @@ func takeFreeObject[T any](free *[]*T) (object *T) {
 	object, objects[last], *free = objects[last], nil, objects[:last]
 	return object
 }
+
+// putEntry allocates a nil map.
+func putEntry[K comparable, V any](entries *map[K]V, key K, value V) {
+	if *entries == nil {
+		*entries = map[K]V{}
+	}
+	(*entries)[key] = value
+}

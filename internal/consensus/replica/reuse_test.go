@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 func TestBlockIsReusedUnlessOneOfItsProposalsIsListed(t *testing.T) {
@@ -79,7 +80,7 @@ func TestSteadyStateAllocatesLittleBesideTheFrames(t *testing.T) {
 func TestFrameWithATransferIsNotArchivedInPlace(t *testing.T) {
 	for _, transfers := range []*transferSection{nil, {}} {
 		sent := Message{data: data{proposalRuns: []proposalRun{{proposals: []*proposal{{}}}}}, transfers: transfers}
-		received, err := decodeTestMessage(appendEncoded(nil, &sent, format{siteCount: testSiteCount}.serializeMessage))
+		received, err := decodeTestMessage(codec.AppendEncoded(nil, &sent, format{siteCount: testSiteCount}.serializeMessage))
 		requireCondition(t, err == nil && (received.proposalRuns[0].frame != nil) == (transfers == nil), "only a message without transfers offers its frame")
 	}
 }

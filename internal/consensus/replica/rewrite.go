@@ -26,7 +26,7 @@ func (r *Replica) RewriteLog() {
 	for _, e := range r.epochs.retained {
 		e.rewriteCursor = cursor{}
 	}
-	r.transactions.inputLog.startRewrite()
+	r.transactions.inputLog.StartRewrite()
 }
 
 // continueRewrite adds the next part of a running rewrite to stored. The part exceeds the newBytes that stored has, so the rewrite ends under any load.
@@ -39,7 +39,7 @@ func (r *Replica) continueRewrite(stored *data, newBytes int) {
 	for _, e := range r.epochs.retained {
 		collector.collectRuns(e, &e.rewriteCursor, knowledge.NewFullSiteSet(r.siteCount))
 	}
-	collector.isTruncated = collector.isTruncated || r.transactions.inputLog.isRewriting()
+	collector.isTruncated = collector.isTruncated || r.transactions.inputLog.IsRewriting()
 	if collector.isTruncated {
 		r.cadence.isUrgent = true
 		return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // Each test is a schedule of three sites a, b and c in which one rule of docs/safety.md decides the result.
@@ -102,7 +103,7 @@ func TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync(t *testing.T) {
 
 func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 	ballot := paxos.Ballot{Round: 1, Proposer: 7}
-	vote := paxos.Vote{Ballot: ballot, Value: appendEncoded(nil, &seal{epoch: 1}, format{siteCount: testSiteCount}.serializeSeal)}
+	vote := paxos.Vote{Ballot: ballot, Value: codec.AppendEncoded(nil, &seal{epoch: 1}, format{siteCount: testSiteCount}.serializeSeal)}
 	for name, kind := range map[string]paxosKind{"promise": kindPrepare, "acceptance": kindAccept} {
 		t.Run(name, func(t *testing.T) {
 			a, b, _ := startNodes(t, buildTestPlan(false))

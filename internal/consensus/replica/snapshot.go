@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
@@ -111,7 +112,7 @@ func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	metadata := checkpointMetadata{formatVersion: formats.CheckpointMetadata.SelectVersion(r.format.getClusterVersion())}
 	if position.IsBefore(genesis) {
 		position = genesis
-	} else if err := decodeInto(checkpoint.Metadata, &metadata, r.format.serializeCheckpointMetadata); err != nil {
+	} else if err := codec.DecodeInto(checkpoint.Metadata, &metadata, r.format.serializeCheckpointMetadata); err != nil {
 		return err
 	}
 	r.outcomes, r.checkpoints.formatVersion, r.progress.completeTime = metadata.outcomes, metadata.formatVersion, metadata.summary.CompleteTime

@@ -28,7 +28,7 @@ type streamID uint8
 
 const (
 	maxStreams   = laneCount * knowledge.MaxSites
-	streamIDMask = 1<<5 - 1
+	streamIDMask = order.TimestampStep - 1
 )
 
 func (s streamID) getSite() knowledge.Site { return knowledge.Site(s / laneCount) }

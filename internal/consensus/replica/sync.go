@@ -72,7 +72,7 @@ func (r *Replica) needsRecord() bool {
 			return true
 		}
 	}
-	return r.cadence.syncs.hasUnloggedTimeBoundsCheck || r.transactions.inputLog.dependencies.needsRecord()
+	return r.cadence.syncs.hasUnloggedTimeBoundsCheck || r.transactions.inputLog.NeedsRecord()
 }
 
 // closeInMemory closes this site's streams in the latest epoch without an entry, and returns the timestamp.

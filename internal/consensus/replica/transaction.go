@@ -5,32 +5,21 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
-// docs/transaction-safety.md proves the transactions across partitions. Its rules are cited as "rule XN".
+// docs/transaction-safety.md proves the transactions across partitions. Its rules are cited as "rule XN". Package transaction
+// has their state. The files of this package connect it to requests, proposals and streams.
 
-// transactionTickInterval is the least time between two passes over the pending pieces.
-const transactionTickInterval = 10 * time.Millisecond
-
-// Transaction makes a request one piece of a transaction across partitions. Each participant's replica at one site gets one such request.
-type Transaction struct {
-	// ID is random, and is submitted to each participant at most once.
-	ID uint64
-	// Partitions are the participants, in ascending order.
-	Partitions []slotmap.PartitionID
-}
+// Transaction makes a request one piece of a transaction across partitions.
+type Transaction = transaction.Transaction
 
 // PieceMachine is the part of a StateMachine for transactions across partitions. The position of a suspended proposal can be
 // at or below the last checkpoint, here and in Execute. Its results then belong to the next checkpoint.
 type PieceMachine interface {
+	transaction.RowStore
 	// ExecutePiece is Execute for a piece. inputs has the longest known input of each participant, or nil.
 	ExecutePiece(position order.Position, keys []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) order.PieceResult
-	// PutExchangeRow stores a row that belongs to checkpoints and snapshots, but to no slot. A nil value deletes it.
-	PutExchangeRow(position order.Position, key, value []byte)
-	// GetExchangeRow returns nil, or a value that is valid until the next call of the state machine.
-	GetExchangeRow(key []byte) []byte
-	// ScanExchangeRows visits the rows of the checkpoint that the state machine was restored from, or of a later one.
-	ScanExchangeRows(from, to []byte, visit func(key, value []byte) bool)
 	// GetGlobalSwitchPosition returns the position after which the result of the last effective global proposal holds.
 	GetGlobalSwitchPosition() order.Position
 	// SetCompletePosition precedes each Checkpoint, with the result of Replica.GetCompletePosition.
@@ -40,21 +29,27 @@ type PieceMachine interface {
 // transactionState has the components for transactions across partitions.
 type transactionState struct {
 	// isUsed is set by the first piece, input row or exchange message. Until then a step does no work for transactions.
-	isUsed         bool
-	partition      slotmap.PartitionID
-	negotiations   negotiationTable
-	pieces         pieceTable
-	exchange       exchangeState
-	rows           exchangeRows
-	inputRetention inputRetention
-	inputLog       inputLog
-	suspension     suspensionTable
-	windows        map[order.KeyHash]pieceWindow
-	partnerClock   clockSample
-	tickAt         time.Duration
+	isUsed     bool
+	partition  slotmap.PartitionID
+	negotiator transaction.Negotiator
+	exchange   transaction.Exchange
+	inputLog   transaction.InputLog
+	windows    transaction.Windows
+	suspension suspensionTable
+	tickAt     time.Duration
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
 	decided      order.Position
 	hasLateInput bool
+}
+
+func (r *Replica) initializeTransactions(options *Options) {
+	t := &r.transactions
+	t.partition, t.windows = options.Partition, transaction.Windows{}
+	t.exchange = transaction.NewExchange(transaction.Options{
+		Partition: options.Partition, Site: r.site, SiteCount: r.siteCount, Send: options.SendExchange, IsRetired: options.IsRetired, Random: r.random,
+		CacheBytes: r.limits.ExchangeCacheBytes, LongInputBytes: maxUnsplitBytes, LongInputDelay: minRoundTimeout, SnapshotDelay: snapshotDelay,
+	}, transactionHost{r})
+	t.negotiator = transaction.NewNegotiator(&t.exchange, transactionHost{r})
 }
 
 // UsesTransactions reports whether this run of the replica has taken part in a transaction across partitions.
@@ -66,15 +61,15 @@ func (r *Replica) advanceTransactions() {
 	if !t.isUsed {
 		return
 	}
-	if now := r.now.Monotonic; now-t.tickAt >= transactionTickInterval {
+	if now := r.now.Monotonic; now-t.tickAt >= transaction.TickInterval {
 		t.tickAt = now
-		t.negotiations.unsubmitted.expireEntries(now, r.limits.RequestTimeout)
-		t.pieces.earlyAnswers.expireEntries(now, r.roundTimeout)
-		t.pieces.finished.expireEntries(now, r.limits.RequestTimeout)
-		r.repeatOffers()
-		r.queryMissingInputs()
+		t.negotiator.ExpireCaches(r.limits.RequestTimeout)
+		t.exchange.ExpireCaches(r.limits.RequestTimeout)
+		t.negotiator.RepeatOffers(r.limits.IdleInterval, r.hasOfferTimedOut)
+		queryCount, needsSnapshot := t.exchange.QueryMissingInputs(r.isSuspensionStalled())
+		r.counters.InputQueries, r.positions.needsSnapshot = r.counters.InputQueries+queryCount, needsSnapshot
 		r.compactArrivals()
-		t.hasLateInput = r.hasAwaitedInput(r.findFirstUnstable(), maxQueryInterval)
+		t.hasLateInput = r.hasAwaitedInput(r.findFirstUnstable(), transaction.MaxQueryInterval)
 		if decided := r.getDecidedPosition(); t.decided.IsBefore(decided) { // Rule X12.
 			t.decided = decided
 			r.progress.restartTimeout(now)
@@ -82,12 +77,12 @@ func (r *Replica) advanceTransactions() {
 	}
 	r.suspendBlockedProposals()
 	r.makeOffers()
-	r.sendExchangeMessages()
+	t.exchange.SendMessages()
 }
 
 // getDecidedPosition returns the stable position, or what it would be if no piece waited for an input.
 func (r *Replica) getDecidedPosition() order.Position {
-	if len(r.transactions.pieces.pending) == 0 {
+	if !r.transactions.exchange.HasPendingSubtransactions() {
 		return r.positions.stable
 	}
 	decided := r.positions.frontier

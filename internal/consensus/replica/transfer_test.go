@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -26,7 +27,7 @@ func sendChunk(t *testing.T, sender *transferLink, p *proposal) *Message {
 		message.proposalRuns = []proposalRun{{first: p.getID(), proposals: []*proposal{sent}}}
 	}
 	message.transfers = sender.finishSection(0)
-	decoded, err := decodeTestMessage(appendEncoded(nil, &message, format{siteCount: 3}.serializeMessage))
+	decoded, err := decodeTestMessage(codec.AppendEncoded(nil, &message, format{siteCount: 3}.serializeMessage))
 	testutil.RequireNoError(t, err)
 	return decoded
 }

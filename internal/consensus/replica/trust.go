@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // TrustLog is Replica.TrustDisk for the log records of a replica that does not run. It returns the proof that replaces
@@ -12,7 +14,7 @@ func TrustLog(records [][]byte, siteCount int, current DiskProof) (DiskProof, er
 	trusted := DiskProof{IsTrusted: true}
 	for index, encoded := range slices.Backward(records) {
 		var decoded record
-		if err := decodeInto(encoded, &decoded, format{siteCount: siteCount}.serializeRecord); err != nil {
+		if err := codec.DecodeInto(encoded, &decoded, format{siteCount: siteCount}.serializeRecord); err != nil {
 			return current, err
 		}
 		if index == len(records)-1 {

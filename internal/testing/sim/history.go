@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	crosspartition "github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
 type sessionKey struct {
@@ -169,7 +170,7 @@ func (h *history) updateLatest(operation *Operation, key Key) *Operation {
 // checkCheckpoint checks that m has executed or suspended every write at or below position, and returns the number
 // of those writes on each key.
 func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
-	isIncomplete := replica.HasSuspendedProposals(m.ScanExchangeRows)
+	isIncomplete := crosspartition.HasSuspendedProposals(m.ScanExchangeRows)
 	if h.checkpointed.IsBefore(position) && !isIncomplete {
 		h.checkpointed = position
 	}
@@ -177,7 +178,7 @@ func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
 	for key, list := range h.lists {
 		lengths[key] = sort.Search(len(list), func(index int) bool { return position.IsBefore(list[index].position) })
 		for ; m.lengths[key] < lengths[key]; lengths[key]-- {
-			if missing := list[lengths[key]-1]; m.checkpoint.exchangeRows[string(replica.BuildSuspendedRowKey(missing.position))] == nil {
+			if missing := list[lengths[key]-1]; m.checkpoint.exchangeRows[string(crosspartition.BuildSuspendedRowKey(missing.position))] == nil {
 				h.cluster.reportDivergence("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), missing)
 				break
 			}

@@ -1,4 +1,4 @@
-package replica
+package transaction
 
 import "time"
 
@@ -22,7 +22,10 @@ func (m *expiringMap[K, V]) putValue(key K, value V, size, maxGenerationBytes in
 	if m.currentBytes > maxGenerationBytes {
 		m.startGeneration()
 	}
-	putEntry(&m.current, key, value)
+	if m.current == nil {
+		m.current = map[K]V{}
+	}
+	m.current[key] = value
 	m.currentBytes += entryOverheadBytes + size
 }
 
@@ -43,12 +46,4 @@ func (m *expiringMap[K, V]) expireEntries(now, period time.Duration) {
 
 func (m *expiringMap[K, V]) startGeneration() {
 	m.previous, m.current, m.currentBytes = m.current, nil, 0
-}
-
-// putEntry allocates a nil map.
-func putEntry[K comparable, V any](entries *map[K]V, key K, value V) {
-	if *entries == nil {
-		*entries = map[K]V{}
-	}
-	(*entries)[key] = value
 }

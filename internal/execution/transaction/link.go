@@ -1,0 +1,97 @@
+package transaction
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// maxMessageBytes is the size from which a message gets no further item.
+const maxMessageBytes = 64 << 10
+
+type address struct {
+	partition slotmap.PartitionID
+	site      knowledge.Site
+}
+
+// link has the next message to one replica.
+type link struct {
+	address
+	message        []byte
+	isDisconnected bool // at the last message
+}
+
+// ReceiveMessage takes a message of another replica's Options.Send, and keeps references into it. It passes offers and refusals
+// to negotiator. It ignores a malformed item, and those after it.
+func (x *Exchange) ReceiveMessage(negotiator *Negotiator, arrivalTime time.Duration, partition slotmap.PartitionID, site knowledge.Site, encoded []byte) error {
+	for decoder := codec.NewDecoder(encoded); len(decoder.GetBytes()) > 0; {
+		var received item
+		if serializeItem(decoder, &received, x.options.SiteCount); len(decoder.GetBytes()) == 0 && decoder.Finish() != nil {
+			return decoder.Finish()
+		}
+		switch isFromPartner := site == x.options.Site && partition != x.options.Partition; {
+		case received.kind == itemQuery:
+			x.receiveQuery(&received.query)
+		case received.kind == itemAnswer:
+			x.receiveAnswer(&received.answer, isFromPartner)
+		case !isFromPartner:
+		case received.kind == itemOffer:
+			received.offer.Partition = partition
+			negotiator.PartnerClock.recordSample(received.offer.Time, arrivalTime)
+			negotiator.ReceiveOffer(received.transaction, received.offer)
+		default:
+			negotiator.receiveRefusal(received.transaction, received.refusal)
+		}
+	}
+	return nil
+}
+
+// sendToPartner ignores this replica's own partition.
+func (x *Exchange) sendToPartner(partition slotmap.PartitionID, sent *item) {
+	if partition != x.options.Partition {
+		x.queueItem(address{partition, x.options.Site}, sent)
+	}
+}
+
+// sendToPeer drops sent if the link is full, so that it delays no vote.
+func (x *Exchange) sendToPeer(site knowledge.Site, sent *item) {
+	if site != x.options.Site && x.host.HasLinkBudget(site) {
+		x.queueItem(address{x.options.Partition, site}, sent)
+	}
+}
+
+func (x *Exchange) queueItem(to address, sent *item) {
+	l := x.links[to]
+	if l == nil {
+		l = &link{address: to}
+		x.links[to] = l
+	}
+	if len(l.message) == 0 {
+		x.unsentLinks = append(x.unsentLinks, l)
+	}
+	encoder := codec.NewEncoder(l.message)
+	serializeItem(encoder, sent, x.options.SiteCount)
+	if l.message = encoder.GetBytes(); len(l.message) >= maxMessageBytes {
+		x.SendMessages()
+		l.message = nil
+	}
+}
+
+// SendMessages sends the queued items, or drops them unless ExchangeHost.MaySend holds. It ends each step.
+func (x *Exchange) SendMessages() {
+	for _, l := range x.unsentLinks {
+		if x.host.MaySend() {
+			l.isDisconnected = !x.options.Send(l.partition, l.site, l.message)
+		}
+		l.message = l.message[:0]
+	}
+	x.unsentLinks = x.unsentLinks[:0]
+}
+
+// IsPartnerDisconnected reports whether the last message to the replica of partition at this site could not be sent.
+func (x *Exchange) IsPartnerDisconnected(partition slotmap.PartitionID) bool {
+	l := x.links[address{partition, x.options.Site}]
+	return l != nil && l.isDisconnected
+}
