@@ -27,7 +27,8 @@ type Host struct {
 	WrapMachine func(replica.StateMachine) replica.StateMachine
 	// ShouldDropProbe, unless nil, is called for each received clock probe.
 	ShouldDropProbe func() bool
-	// ClusterVersions is that of view.Holder.
+	// ClusterVersion, unless nil, and ClusterVersions are those of view.Holder.
+	ClusterVersion  *version.Active
 	ClusterVersions version.Range
 	// AuditLogger is the argument of audit.New. It defaults to the node's logger.
 	AuditLogger *slog.Logger

@@ -92,7 +92,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
-	views := &view.Holder{Self: self, ClusterVersion: new(version.Active), ClusterVersions: host.ClusterVersions}
+	views := &view.Holder{Self: self, ClusterVersion: cmp.Or(host.ClusterVersion, new(version.Active)), ClusterVersions: host.ClusterVersions}
 	n := &node{self: self, views: views, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
 	n.auditLog = audit.New(cmp.Or(host.AuditLogger, logger))
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, ClusterVersion: views.ClusterVersion}
@@ -177,6 +177,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	running.Go(func() { n.router.Run(ctx) })
 	running.Go(func() { n.slotHints.MaintainSlots(ctx) })
 	running.Go(func() { n.agreement.FollowMembership(ctx) })
+	running.Go(func() { n.upgrader.ConfirmVersion(ctx) })
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() {
 		if err := n.server.Serve(clientListener); err != nil { // It returns nil at a drain.

@@ -34,6 +34,7 @@ func (s *Service) storePromise(ctx context.Context, promise membership.VersionPr
 	case current.Version != promise.Membership:
 		return none, fmt.Errorf("the promise is for membership %d, and the node has %d", promise.Membership, current.Version)
 	case s.Views.GetBuild().CheckSupport(promise.ClusterVersion) == nil:
+		s.Views.ClusterVersion.SetConfirmed(false)
 		if err := s.Storage.SaveVersionPromise(promise); err != nil {
 			return none, err
 		}

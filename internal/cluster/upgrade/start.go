@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -18,7 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
-const joinPollInterval = 200 * time.Millisecond
+const pollInterval = 200 * time.Millisecond
 
 // ErrNotJoined describes a node during JoinMajority.
 var ErrNotJoined = errors.New("the node has the data of an earlier release, and leaves it unchanged until a majority of the sites run this release; " +
@@ -55,8 +56,8 @@ func (s *Service) hasOutdatedClusterVersion() bool {
 // It also returns if a peer shows that the stored membership was outdated, and that the directory needs no conversion.
 func (s *Service) JoinMajority(ctx context.Context) error {
 	s.Logger.Warn(ErrNotJoined.Error())
-	err := timer.PollUntil(ctx, joinPollInterval, func() (bool, error) {
-		return s.isJoinForced.Load() || !s.NeedsConversion() || s.reachesMajority(ctx), nil
+	err := timer.PollUntil(ctx, pollInterval, func() (bool, error) {
+		return s.isJoinForced.Load() || !s.NeedsConversion() || s.reachesMajority(ctx, s.canRunBeside), nil
 	})
 	if err != nil || !s.NeedsConversion() {
 		return err
@@ -68,7 +69,12 @@ func (s *Service) JoinMajority(ctx context.Context) error {
 // ForceJoin ends the wait of JoinMajority, for a salvage.
 func (s *Service) ForceJoin() { s.isJoinForced.Store(true) }
 
-func (s *Service) reachesMajority(ctx context.Context) bool {
+func (s *Service) canRunBeside(_ context.Context, _ config.NodeID, peer admin.NodeVersion) bool {
+	return peer.Build.Min >= formats.MinCluster || !s.hasOutdatedClusterVersion()
+}
+
+// reachesMajority reports whether a majority of the nodes of one of this node's partitions answer, and satisfy isCounted.
+func (s *Service) reachesMajority(ctx context.Context, isCounted func(context.Context, config.NodeID, admin.NodeVersion) bool) bool {
 	layout := s.Views.GetPlacement()
 	ids := layout.GetPartitions(s.Views.Self)
 	if len(ids) == 0 {
@@ -76,10 +82,10 @@ func (s *Service) reachesMajority(ctx context.Context) bool {
 	}
 	return slices.Contains(rpc.MapConcurrently(ids, rpc.MaxConcurrentPartitions, func(id placement.PartitionID) bool {
 		nodes := layout.GetReplicaNodes(id)
-		outcomes := rpc.CallNodes[admin.NodeVersion](ctx, s.Calls, nodes, methodDescribeVersion, struct{}{})
-		answers := slices.DeleteFunc(outcomes, func(outcome rpc.Outcome[admin.NodeVersion]) bool {
-			return outcome.Err != nil || outcome.Result.Build.Min < formats.MinCluster && s.hasOutdatedClusterVersion()
+		votes := rpc.MapConcurrently(nodes, len(nodes), func(node config.NodeID) bool {
+			peer, err := rpc.CallNode[admin.NodeVersion](ctx, s.Calls, node, methodDescribeVersion, struct{}{})
+			return err == nil && isCounted(ctx, node, peer)
 		})
-		return len(answers) >= knowledge.GetMajority(len(nodes))
+		return len(slices.DeleteFunc(votes, func(isCounted bool) bool { return !isCounted })) >= knowledge.GetMajority(len(nodes))
 	}), true)
 }

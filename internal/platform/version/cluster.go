@@ -39,16 +39,20 @@ func (r Range) ConvertVersion(stored formats.Cluster) formats.Cluster {
 // Active is the cluster version of one node: the one whose formats it writes, and whose commands it accepts. It only rises,
 // and differs between nodes while a finalization spreads, so the execution of a proposal must not depend on it.
 // A nil Active has formats.MaxCluster. Its methods are safe for concurrent use.
-type Active struct{ raised atomic.Uint32 }
+type Active struct {
+	raised      atomic.Uint32
+	isConfirmed atomic.Bool
+}
 
-// NewActive returns an Active that has been raised to clusterVersion.
+// NewActive returns a confirmed Active with clusterVersion.
 func NewActive(clusterVersion formats.Cluster) *Active {
 	a := new(Active)
 	a.Raise(clusterVersion)
+	a.SetConfirmed(true)
 	return a
 }
 
-// Get returns the cluster version, which is formats.MinCluster until IsKnown.
+// Get returns the cluster version, which is formats.MinCluster without a membership.
 func (a *Active) Get() formats.Cluster {
 	if a == nil {
 		return formats.MaxCluster
@@ -56,8 +60,12 @@ func (a *Active) Get() formats.Cluster {
 	return cmp.Or(formats.Cluster(a.raised.Load()), formats.MinCluster)
 }
 
-// IsKnown reports whether Get has the cluster version of a membership.
-func (a *Active) IsKnown() bool { return a == nil || a.raised.Load() != 0 }
+// IsKnown reports whether the cluster has finalized no later version than Get (rule U6). Otherwise the node must give no
+// final error that a later version would not give.
+func (a *Active) IsKnown() bool { return a.Get() >= formats.MaxCluster || a.isConfirmed.Load() }
+
+// SetConfirmed sets the result of IsKnown below formats.MaxCluster.
+func (a *Active) SetConfirmed(isConfirmed bool) { a.isConfirmed.Store(isConfirmed) }
 
 // Raise raises the result of Get to the cluster version of a stored membership.
 func (a *Active) Raise(stored formats.Cluster) {

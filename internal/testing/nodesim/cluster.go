@@ -87,7 +87,7 @@ func (c *Cluster) AddMachine(site int) *Machine {
 			Name: fmt.Sprintf("%s-%d", siteName, c.machineCount), Site: siteName, DataDirectory: "/data",
 			ClientAddress: address.String() + ":7000", PeerAddress: address.String() + ":7001", AdminAddress: address.String() + ":7002",
 		},
-		cluster: c, address: address, random: rand.New(rand.NewPCG(c.scenario.Seed, uint64(c.machineCount))),
+		ClusterVersions: c.scenario.ClusterVersions, cluster: c, address: address, random: rand.New(rand.NewPCG(c.scenario.Seed, uint64(c.machineCount))),
 		disk: newDisk(vfs.NewCrashableMem()), memory: &diskproof.Memory{}, clocks: hostClocks{time.Now(), new(atomic.Int64), new(atomic.Pointer[time.Time]), new(atomic.Int64)},
 	}
 	c.Sites[site] = append(c.Sites[site], m)

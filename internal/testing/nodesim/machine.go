@@ -24,7 +24,7 @@ import (
 // Machine runs one node. One goroutine at a time may call its methods.
 type Machine struct {
 	config.Node
-	// ClusterVersions is the range that the next process claims to support. Its formats are those of this binary.
+	// ClusterVersions is the range that the next process supports. Beyond formats.MaxCluster, it writes the formats of that.
 	ClusterVersions version.Range
 	cluster         *Cluster
 	address         netip.Addr
@@ -38,11 +38,12 @@ type Machine struct {
 }
 
 type process struct {
-	processor   *processor
-	sockets     *simnet.Host
-	requestStop context.CancelFunc
-	exited      chan struct{}
-	isKilled    atomic.Bool
+	clusterVersion *version.Active
+	processor      *processor
+	sockets        *simnet.Host
+	requestStop    context.CancelFunc
+	exited         chan struct{}
+	isKilled       atomic.Bool
 }
 
 // hostClocks implements clock.HostClocks.
@@ -80,12 +81,12 @@ func (m *Machine) startProcess(reportFailure func(error)) {
 	m.logAction("start")
 	c, file := m.cluster, m.cluster.GetConfiguration()
 	stopRequest, requestStop := context.WithCancel(context.Background())
-	p := &process{processor: newProcessor(), requestStop: requestStop, exited: make(chan struct{})}
+	p := &process{clusterVersion: new(version.Active), processor: newProcessor(), requestStop: requestStop, exited: make(chan struct{})}
 	p.sockets = c.network.AddHost(m.address, p.processor.recordTransfer)
 	m.process = p
 	host := node.Host{
 		FileSystem: m.disk, Memory: m.memory, Clocks: m.clocks, Listen: p.sockets.Listen, Dial: p.sockets.DialContext, WrapMachine: p.processor.wrapMachine,
-		ShouldDropProbe: m.dropsProbes.Load, ClusterVersions: m.ClusterVersions,
+		ShouldDropProbe: m.dropsProbes.Load, ClusterVersion: p.clusterVersion, ClusterVersions: m.ClusterVersions,
 	}
 	c.processes.Go(func() {
 		defer close(p.exited)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/testing/bench"
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
@@ -39,6 +40,8 @@ type Scenario struct {
 	TokenRetention time.Duration
 	// DrainDelay is that of config.Cluster. Unless it is zero, the load avoids the nodes that are not ready.
 	DrainDelay time.Duration
+	// ClusterVersions is the first value of each Machine.ClusterVersions.
+	ClusterVersions version.Range
 	// Warmup is the start of the load that the latencies exclude.
 	Warmup time.Duration
 	// InjectFaults is optional, and starts with the load. It must leave a connected majority, and no node paused or cut off.

@@ -89,16 +89,16 @@ func TestRollingUpgradeFailsNoCommand(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		load := keepFirstSites(newBookingLoad(t, loadDuration), 5)
 		load.WritesPerSecond, load.ReadsPerSecond = 100, 50
-		result := runScenario(t, Scenario{Seed: seed, Workload: load, NodesPerSite: 2, DrainDelay: 200 * time.Millisecond, InjectFaults: func(ctx context.Context, c *Cluster) error {
+		result := runScenario(t, Scenario{Seed: seed, Workload: load, NodesPerSite: 2, ClusterVersions: buildRange(formats.MinCluster), DrainDelay: 200 * time.Millisecond, InjectFaults: func(ctx context.Context, c *Cluster) error {
 			var half []*Machine
 			for site, machines := range c.Sites {
 				half = append(half, machines[site%2])
 			}
 			all := c.ListMachines()
-			err := errors.Join(c.replaceBinaries(ctx, nextClusterVersion, all...), c.replaceBinaries(ctx, formats.MaxCluster, half...), c.replaceBinaries(ctx, nextClusterVersion, half...))
+			err := errors.Join(c.replaceBinaries(ctx, formats.MaxCluster, all...), c.replaceBinaries(ctx, formats.MinCluster, half...), c.replaceBinaries(ctx, formats.MaxCluster, half...))
 			finalization, finalizationErr := all[0].GetAdminClient().FinalizeUpgrade(ctx)
-			if t.Log("finalized after", c.GetOffset()); finalization.ClusterVersion != nextClusterVersion || c.GetOffset() > loadDuration {
-				t.Errorf("the result is %+v, expected cluster version %d within %v", finalization, nextClusterVersion, loadDuration)
+			if t.Log("finalized after", c.GetOffset()); finalization.ClusterVersion != formats.MaxCluster || c.GetOffset() > loadDuration {
+				t.Errorf("the result is %+v, expected cluster version %d within %v", finalization, formats.MaxCluster, loadDuration)
 			}
 			return errors.Join(err, finalizationErr)
 		}})
