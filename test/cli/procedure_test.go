@@ -76,7 +76,7 @@ func TestDocumentedRestartAndUpgradeRunAsWritten(t *testing.T) {
 	t.Parallel()
 	deploymentSlots <- struct{}{}
 	defer func() { <-deploymentSlots }()
-	procedures := readShellBlocks(t, "operations.md", "Stop and restart")[0] + readShellBlocks(t, "upgrades.md", "From the first three releases")[0]
+	procedures := readShellBlocks(t, "operations.md", "Stop and restart")[0] + readShellBlocks(t, "upgrades.md", "With a full stop")[0]
 	for _, siteCount := range []int{3, 5, 7} {
 		t.Run(fmt.Sprint(siteCount, " sites"), func(t *testing.T) {
 			output, names := runProcedures(t, siteCount, procedures)
