@@ -36,7 +36,7 @@ var upgradeMutations = []mutation{
 		"x.rules.clusterVersion", "formats.MaxCluster",
 		"command.TestPayloadVersionSelectsCalledCommands"},
 	{"rule U4: a minority converts the data of an earlier release", "reachesMajority",
-		"len(answers) >= knowledge", "len(answers)+1 >= knowledge",
+		") >= knowledge", ")+1 >= knowledge",
 		"testing/nodesim.TestEarlierReleaseIsFencedOnlyWithMajority"},
 	{"rule U5: a restore accepts the next row format", "CheckClusterVersion",
 		"format.SelectVersion(clusterVersion) {", "format.SelectVersion(clusterVersion)+1 {",
