@@ -1,6 +1,7 @@
 <?php
-// Usage: php interrupted_multi.php SEAT HOST PORT
+// Usage: php interrupted_multi.php SEAT HOST PORT [FAULT_COMMAND...]
 // Holds a sold seat with RedisCluster, whose connection breaks between CHECK and SET. Prints a message if the seat is overwritten.
+// FAULT_COMMAND breaks the connection by killing the master, which must not be at HOST and PORT.
 declare(strict_types=1);
 
 const TIMEOUT_SECONDS = 10;
@@ -17,7 +18,14 @@ $control->connect($masterHost, (int) $masterPort, TIMEOUT_SECONDS, null, 0, TIME
 
 $client->multi();
 $client->rawCommand($seat, 'CHECK', $seat, 'ABSENT');
-if ($control->rawCommand('CLIENT', 'KILL', 'ID', $connectionId) !== 1) {
+if ($argc > 4) {
+    exec(implode(' ', array_map('escapeshellarg', array_slice($argv, 4))), result_code: $status);
+    if ($status !== 0) {
+        throw new RuntimeException("the fault command exited with status $status");
+    }
+    usleep(500_000); // The other nodes now show a substitute.
+    $control = new RedisCluster(null, ["$host:$port"], TIMEOUT_SECONDS, TIMEOUT_SECONDS);
+} elseif ($control->rawCommand('CLIENT', 'KILL', 'ID', $connectionId) !== 1) {
     throw new RuntimeException("CLIENT KILL found no connection $connectionId");
 }
 try {
