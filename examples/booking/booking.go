@@ -1,5 +1,5 @@
-// Package booking sells the seats of a show on Onetrip, through a stock go-redis client, plain or
-// cluster. Each write is one transaction and takes one wide-area round trip. docs/booking.md explains
+// Package booking sells the seats of a show on Onetrip, through package client.
+// Each write is one transaction and takes one wide-area round trip. docs/booking.md explains
 // the recipes.
 package booking
 
@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/redis/go-redis/v9"
+	"github.com/vurelia/onetrip/client"
 )
 
 // MaxHoldSeats keeps a hold well within the limit on the keys of a transaction.
@@ -33,8 +33,7 @@ var (
 
 // Show is the sale of one show. Its methods are safe for concurrent use.
 type Show struct {
-	// Client is connected to the nearest site.
-	Client redis.UniversalClient
+	Client *client.Client
 	// Name is the hash tag of every key of the show.
 	Name string
 	// SeatCount is the number of seats, which are numbered from 0.
@@ -83,10 +82,9 @@ func (s Show) OpenSale(ctx context.Context, quota int) error {
 	if s.Name == "" || strings.ContainsAny(s.Name, "{}") {
 		return fmt.Errorf("booking: show name %q is empty or contains a brace", s.Name)
 	}
-	_, err := sendUntilAnswered(ctx, s.Client, func() (bool, error) {
-		return s.Client.MSetNX(ctx, s.GetUnsoldKey(), quota, s.GetAvailableKey(), quota).Result()
-	})
-	return err
+	var t transaction
+	t.addSteps(client.NewStep("MSETNX", client.Key(s.GetUnsoldKey()), quota, client.Key(s.GetAvailableKey()), quota))
+	return t.convertResult(s.Client.Run(ctx, t.steps...))
 }
 
 // PlaceHold holds all of the hold's seats for duration, or none. If it returns ErrUnknown, call
@@ -97,37 +95,44 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	}
 	var t transaction
 	s.addHold(&t, hold, duration)
-	t.addCommand("TOKEN", key(s.GetAvailableKey()), hold.ID)
-	err := t.executeWithRetries(ctx, s.Client)
+	err := t.convertResult(s.Client.RunWithToken(ctx, s.getToken(hold), t.steps...))
 	if errors.Is(err, ErrTooFewUnsold) && (len(hold.Seats) == 1 || s.isSoldOut(ctx)) {
 		err = ErrSoldOut
 	}
 	return err
 }
 
+func (s Show) getToken(hold Hold) client.Token {
+	return client.Token{Key: s.GetAvailableKey(), ID: hold.ID, CreatedAt: hold.CreatedAt}
+}
+
+// ResolveHold settles a PlaceHold that returned ErrUnknown, or whose caller crashed. It returns nil if
+// the hold was placed, ErrAborted, ErrForgotten, or ErrUnknown.
+func (s Show) ResolveHold(ctx context.Context, hold Hold) error {
+	return new(transaction).convertResult(s.Client.Resolve(ctx, s.getToken(hold)))
+}
+
 func (s Show) addHold(t *transaction, hold Hold, duration time.Duration) {
-	count, available, customer := len(hold.Seats), key(s.GetAvailableKey()), key(s.GetCustomerKey(hold.Customer))
-	t.addCheck(ErrNotOpen, key(s.GetUnsoldKey()), "EXISTS")
-	t.addCheck(ErrTooFewUnsold, key(s.GetUnsoldKey()), "GE", count)
+	count, available, customer := len(hold.Seats), s.GetAvailableKey(), s.GetCustomerKey(hold.Customer)
+	t.addCheck(ErrNotOpen, client.CheckExists(s.GetUnsoldKey()))
+	t.addCheck(ErrTooFewUnsold, client.CheckAtLeast(s.GetUnsoldKey(), count))
 	for _, seat := range hold.Seats {
-		t.addCheck(ErrSeatTaken, key(s.GetSeatKey(seat)), "ABSENT")
+		t.addCheck(ErrSeatTaken, client.CheckAbsent(s.GetSeatKey(seat)))
 	}
-	t.addCheck(ErrCustomerLimit, customer, "LE", s.CustomerLimit-count)
-	t.addCheck(ErrQuotaHeld, available, "GE", count)
-	t.addCommand("DECRBY", available, count)
-	t.addCommand("INCRBY", customer, count)
+	t.addCheck(ErrCustomerLimit, client.CheckAtMost(customer, s.CustomerLimit-count))
+	t.addCheck(ErrQuotaHeld, client.CheckAtLeast(available, count))
+	t.addSteps(client.IncrementBy(available, -count), client.IncrementBy(customer, count))
 	for _, seat := range hold.Seats {
 		// Each seat carries its own refunds, so a seat that is seen free has been refunded.
-		seatKey := key(s.GetSeatKey(seat))
-		t.addCommand("SET", seatKey, heldPrefix+hold.formatOwner(), "PX", duration.Milliseconds())
-		t.addCommand("ONEXPIRE", seatKey, available, 1)
-		t.addCommand("ONEXPIRE", seatKey, customer, -1)
+		seatKey := s.GetSeatKey(seat)
+		t.addSteps(client.SetExpiring(seatKey, heldPrefix+hold.formatOwner(), duration), client.AddRefund(seatKey, available, 1), client.AddRefund(seatKey, customer, -1))
 	}
 }
 
 // isSoldOut reports whether the unsold counter is 0, which is final. It returns false if the read fails.
 func (s Show) isSoldOut(ctx context.Context) bool {
-	return s.Client.Get(ctx, s.GetUnsoldKey()).Val() == "0"
+	replies, err := s.Client.Read(ctx, client.Get(s.GetUnsoldKey()))
+	return err == nil && replies[0] == "0"
 }
 
 // ExtendHold makes the hold last for at least duration from now. It never revives an expired hold.
@@ -137,7 +142,7 @@ func (s Show) ExtendHold(ctx context.Context, hold Hold, duration time.Duration)
 	}
 	return s.updateHold(ctx, hold, func(t *transaction) {
 		for _, seat := range hold.Seats {
-			t.addCommand("PEXPIRE", key(s.GetSeatKey(seat)), duration.Milliseconds(), "GT")
+			t.addSteps(client.ExtendExpiry(s.GetSeatKey(seat), duration))
 		}
 	})
 }
@@ -152,19 +157,18 @@ func (s Show) ConfirmHold(ctx context.Context, hold Hold) error {
 }
 
 func (s Show) addSale(t *transaction, hold Hold) {
-	t.addCommand("DECRBY", key(s.GetUnsoldKey()), len(hold.Seats))
+	t.addSteps(client.IncrementBy(s.GetUnsoldKey(), -len(hold.Seats)))
 	for _, seat := range hold.Seats {
-		t.addCommand("SET", key(s.GetSeatKey(seat)), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
+		t.addSteps(client.Set(s.GetSeatKey(seat), soldPrefix+hold.formatOwner())) // cancels the deadline and refunds
 	}
 }
 
 // ReleaseHold ends the hold, if it has not ended, or returns ErrConfirmed. A repeat gives the same result.
 func (s Show) ReleaseHold(ctx context.Context, hold Hold) error {
 	err := s.updateHold(ctx, hold, func(t *transaction) {
-		t.addCommand("INCRBY", key(s.GetAvailableKey()), len(hold.Seats))
-		t.addCommand("DECRBY", key(s.GetCustomerKey(hold.Customer)), len(hold.Seats))
+		t.addSteps(client.IncrementBy(s.GetAvailableKey(), len(hold.Seats)), client.IncrementBy(s.GetCustomerKey(hold.Customer), -len(hold.Seats)))
 		for _, seat := range hold.Seats {
-			t.addCommand("DEL", key(s.GetSeatKey(seat))) // cancels the refunds
+			t.addSteps(client.Delete(s.GetSeatKey(seat))) // cancels the refunds
 		}
 	})
 	if errors.Is(err, ErrHoldEnded) {
@@ -173,22 +177,22 @@ func (s Show) ReleaseHold(ctx context.Context, hold Hold) error {
 	return err
 }
 
-// updateHold runs the commands of addCommands if the hold still has all its seats. It needs no token:
+// updateHold runs the steps of addSteps if the hold still has all its seats. The caller need not keep a token:
 // a hold that was confirmed or has ended stays so, and the checks then refuse every duplicate.
-func (s Show) updateHold(ctx context.Context, hold Hold, addCommands func(*transaction)) error {
+func (s Show) updateHold(ctx context.Context, hold Hold, addSteps func(*transaction)) error {
 	if err := s.validateHold(hold); err != nil {
 		return err
 	}
 	var t transaction
 	s.addOwnerChecks(&t, hold)
-	addCommands(&t)
-	return t.executeWithRetries(ctx, s.Client)
+	addSteps(&t)
+	return t.convertResult(s.Client.Run(ctx, t.steps...))
 }
 
 func (s Show) addOwnerChecks(t *transaction, hold Hold) {
-	t.addCheck(ErrConfirmed, key(s.GetSeatKey(hold.Seats[0])), "NE", soldPrefix+hold.formatOwner())
+	t.addCheck(ErrConfirmed, client.CheckNotEqual(s.GetSeatKey(hold.Seats[0]), soldPrefix+hold.formatOwner()))
 	for _, seat := range hold.Seats {
-		t.addCheck(ErrHoldEnded, key(s.GetSeatKey(seat)), "EQ", heldPrefix+hold.formatOwner())
+		t.addCheck(ErrHoldEnded, client.CheckEqual(s.GetSeatKey(seat), heldPrefix+hold.formatOwner()))
 	}
 }
 

@@ -10,14 +10,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // testShow is an open sale of 5,000 seats, with a quota of 8 and a customer limit of 6.
@@ -25,6 +29,17 @@ type testShow struct {
 	booking.Show
 	t       *testing.T
 	address string
+	// direct reads and writes keys beside the example.
+	direct *redis.Client
+	// site is that of Show.Client.
+	site client.Site
+}
+
+func newClient(t *testing.T, options client.Options) *client.Client {
+	created, err := client.New(options)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = created.Close() })
+	return created
 }
 
 func (s testShow) requireResult(actual, expected error) {
@@ -43,7 +58,7 @@ func (s testShow) placeHold(duration time.Duration, expected error, customer str
 
 func (s testShow) readCounters() string {
 	s.t.Helper()
-	values, err := s.Client.MGet(s.t.Context(), s.GetUnsoldKey(), s.GetAvailableKey(), s.GetCustomerKey("ann")).Result()
+	values, err := s.direct.MGet(s.t.Context(), s.GetUnsoldKey(), s.GetAvailableKey(), s.GetCustomerKey("ann")).Result()
 	s.requireResult(err, nil)
 	return fmt.Sprint(values)
 }
@@ -66,7 +81,7 @@ func (s testShow) requireSeatMap(ctx context.Context, states []map[int]booking.S
 	for seat := range keys {
 		keys[seat] = s.GetSeatKey(seat)
 	}
-	values, err := s.Client.MGet(ctx, keys...).Result()
+	values, err := s.direct.MGet(ctx, keys...).Result()
 	s.requireResult(err, nil)
 	prefixes := map[booking.SeatState]string{booking.SeatFree: "<nil>", booking.SeatHeld: "held:", booking.SeatSold: "sold:"}
 	for seat, value := range values {
@@ -107,26 +122,31 @@ func (c interceptedConnection) Write(request []byte) (int, error) {
 	return len(request), nil
 }
 
+// interceptTransactions returns the show with a client whose transactions go to intercept.
+func (s testShow) interceptTransactions(intercept func(connection net.Conn, request []byte)) booking.Show {
+	options := client.Options{Sites: []client.Site{s.site}}
+	options.Redis.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return interceptedConnection{connection, intercept}, err
+	}
+	options.HedgeDelay = time.Hour // A second attempt follows only the loss of the first.
+	show := s.Show
+	show.Client = newClient(s.t, options)
+	return show
+}
+
 // interceptFirstTransaction returns the show with a client whose first transaction goes to intercept,
 // after which its connection is lost.
 func (s testShow) interceptFirstTransaction(intercept func(request []byte)) booking.Show {
-	isFirst := true
-	client := redis.NewClient(&redis.Options{Addr: s.address, Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := new(net.Dialer).DialContext(ctx, network, address)
-		return interceptedConnection{connection, func(connection net.Conn, request []byte) {
-			if isFirst {
-				isFirst = false
-				intercept(request)
-				_ = connection.Close()
-			} else {
-				_, _ = connection.Write(request) // A failure shows in the next read.
-			}
-		}}, err
-	}})
-	s.t.Cleanup(func() { _ = client.Close() })
-	show := s.Show
-	show.Client = client
-	return show
+	var isIntercepted atomic.Bool
+	return s.interceptTransactions(func(connection net.Conn, request []byte) {
+		if isIntercepted.CompareAndSwap(false, true) {
+			intercept(request)
+			_ = connection.Close()
+		} else {
+			_, _ = connection.Write(request) // A failure shows in the next read.
+		}
+	})
 }
 
 // deliverRequest sends an encoded request on a new connection, and returns once it has been answered.
@@ -164,7 +184,7 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 	"a cart is held and sold as a whole": func(ctx context.Context, s testShow) {
 		other, wallet := s, "wallet:"+s.Name
 		other.Name += "/other"
-		s.requireResult(errors.Join(other.OpenSale(ctx, 8), s.Client.Set(ctx, wallet, 100, 0).Err()), nil)
+		s.requireResult(errors.Join(other.OpenSale(ctx, 8), s.direct.Set(ctx, wallet, 100, 0).Err()), nil)
 		newCart := func(seat int) booking.Cart {
 			return booking.Cart{{Show: s.Show, Hold: booking.NewHold("ann", seat, seat+1)}, {Show: other.Show, Hold: booking.NewHold("ann", seat)}}
 		}
@@ -177,7 +197,7 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 		s.requireResult(errors.Join(paid.ConfirmHolds(ctx, wallet, 40), paid.ConfirmHolds(ctx, wallet, 40)), nil)
 		s.requireCounters("[6 4 4]")
 		other.requireCounters("[7 6 1]")
-		if balance := s.Client.Get(ctx, wallet); balance.Val() != "60" {
+		if balance := s.direct.Get(ctx, wallet); balance.Val() != "60" {
 			s.t.Errorf("%v, expected 60", balance)
 		}
 	},
@@ -264,20 +284,22 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 }
 
 func TestRecipes(t *testing.T) {
-	address := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0].ClientAddress
+	node := clustertest.Start(t, localcluster.Options{NodesPerSite: 2, ShardTopology: config.ShardTopologyOwners}).GetFile().Nodes[0]
+	direct := redis.NewClient(&redis.Options{Addr: node.ClientAddress})
+	t.Cleanup(func() { _ = direct.Close() })
 	var running sync.WaitGroup
 	defer running.Wait()
-	for kind, client := range map[string]redis.UniversalClient{
-		"plain":   redis.NewClient(&redis.Options{Addr: address}),
-		"cluster": redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}}),
+	for kind, site := range map[string]client.Site{
+		"client address": {ClientAddresses: []string{node.ClientAddress}},
+		"shard address":  {ClientAddresses: []string{node.ClientAddress}, ShardAddresses: []string{node.ShardAddress}},
 	} {
-		t.Cleanup(func() { _ = client.Close() })
+		shared := newClient(t, client.Options{Sites: []client.Site{site}})
 		for name, test := range recipeTests {
 			running.Go(func() {
 				t.Run(kind+"/"+name, func(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 					defer cancel()
-					show := testShow{booking.Show{Client: client, Name: t.Name(), SeatCount: 5000, CustomerLimit: 6}, t, address}
+					show := testShow{booking.Show{Client: shared, Name: t.Name(), SeatCount: 5000, CustomerLimit: 6}, t, node.ClientAddress, direct, site}
 					show.requireResult(show.OpenSale(ctx, 8), nil)
 					test(ctx, show)
 				})

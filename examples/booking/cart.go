@@ -2,11 +2,12 @@ package booking
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/vurelia/onetrip/client"
 )
 
 // MaxCartShows keeps a cart within the limit on the keys of a transaction.
@@ -33,8 +34,7 @@ func (c Cart) PlaceHolds(ctx context.Context, duration time.Duration) error {
 	for _, item := range c {
 		item.Show.addHold(&t, item.Hold, duration)
 	}
-	t.addCommand("TOKEN", key(c[0].Show.GetAvailableKey()), c[0].Hold.ID)
-	return t.executeWithRetries(ctx, c[0].Show.Client)
+	return t.convertResult(c[0].Show.Client.RunWithToken(ctx, c[0].Show.getToken(c[0].Hold), t.steps...))
 }
 
 // ConfirmHolds takes price from the counter at walletKey and sells all seats of the cart, or does neither. A repeat pays nothing.
@@ -48,10 +48,10 @@ func (c Cart) ConfirmHolds(ctx context.Context, walletKey string, price int) err
 		item.Show.addOwnerChecks(&t, item.Hold)
 		item.Show.addSale(&t, item.Hold)
 	}
-	t.addCheck(ErrLowBalance, key(walletKey), "GE", price)
-	t.addCommand("DECRBY", key(walletKey), price)
-	t.addCommand("TOKEN", key(walletKey), rand.Text()) // Otherwise a delayed duplicate could pay after ErrLowBalance.
-	if err := t.executeWithRetries(ctx, c[0].Show.Client); !errors.Is(err, ErrConfirmed) {
+	t.addCheck(ErrLowBalance, client.CheckAtLeast(walletKey, price))
+	t.addSteps(client.IncrementBy(walletKey, -price))
+	// The token of Run keeps a delayed duplicate from paying after ErrLowBalance.
+	if err := t.convertResult(c[0].Show.Client.Run(ctx, t.steps...)); !errors.Is(err, ErrConfirmed) {
 		return err
 	}
 	return nil

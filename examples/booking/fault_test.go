@@ -11,6 +11,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
 	"github.com/vurelia/onetrip/internal/testing/history"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
@@ -37,16 +38,19 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 		"skew-clock 0 site1 site4",
 	}
 	cluster := clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(7, 10*time.Millisecond), StatusInterval: 5 * time.Millisecond})
-	var clients []*redis.Client
+	var clients []*client.Client
+	var directClients []*redis.Client
 	for _, site := range cluster.GetFile().Sites {
-		client := redis.NewClient(&redis.Options{Addr: cluster.GetFile().GetSiteNodes(site)[0].ClientAddress})
-		t.Cleanup(func() { _ = client.Close() })
-		clients = append(clients, client)
+		address := cluster.GetFile().GetSiteNodes(site)[0].ClientAddress
+		direct := redis.NewClient(&redis.Options{Addr: address})
+		t.Cleanup(func() { _ = direct.Close() })
+		directClients = append(directClients, direct)
+		clients = append(clients, newClient(t, client.Options{Sites: []client.Site{{ClientAddresses: []string{address}}}}))
 	}
 	sessionCount := int(time.Duration(len(faults)+2) * faultInterval / sessionInterval)
 	sales := make([]*recordedSale, sessionCount/sessionsPerSale+1)
 	for index := range sales {
-		sale := &recordedSale{t: t, clients: clients, epoch: time.Now(), soldValues: map[string]history.HoldID{}}
+		sale := &recordedSale{t: t, clients: clients, directClients: directClients, epoch: time.Now(), soldValues: map[string]history.HoldID{}}
 		sale.Sale, sale.Show, sales[index] = parameters, workload.KeyIndex(index), sale
 		testutil.RequireNoError(t, sale.callAnySite(0, func(ctx context.Context, show booking.Show) error { return show.OpenSale(ctx, sale.Quota) }))
 	}
@@ -88,20 +92,22 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 	}
 }
 
-// The periodic reload is disabled in effect, so only the example's own reload can leave the dead node.
+// The client knows only one site, so it must find the other node. topology is shown the same master as it.
 func TestClusterClientConfirmsHoldAfterItsMasterDies(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
 	nodes := cluster.GetFile().GetSiteNodes(cluster.GetFile().Sites[0])
-	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].ClientAddress, nodes[1].ClientAddress}, ClusterStateReloadInterval: time.Hour})
-	t.Cleanup(func() { _ = client.Close() })
+	addresses := []string{nodes[0].ClientAddress, nodes[1].ClientAddress}
+	topology := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses})
+	t.Cleanup(func() { _ = topology.Close() })
+	shared := newClient(t, client.Options{Sites: []client.Site{{ClientAddresses: addresses}}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	show, hold := booking.Show{Client: client, Name: "failover", SeatCount: 10, CustomerLimit: 6}, booking.NewHold("ann", 1, 2)
+	show, hold := booking.Show{Client: shared, Name: "failover", SeatCount: 10, CustomerLimit: 6}, booking.NewHold("ann", 1, 2)
 	testutil.RequireNoError(t, show.OpenSale(ctx, 10))
 	testutil.RequireNoError(t, show.PlaceHold(ctx, hold, time.Hour))
-	master, err := client.MasterForKey(ctx, show.GetUnsoldKey())
+	master, err := topology.MasterForKey(ctx, show.GetUnsoldKey())
 	testutil.RequireNoError(t, err)
-	masterIndex := slices.Index([]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, master.Options().Addr)
+	masterIndex := slices.Index(addresses, master.Options().Addr)
 	cluster.ApplyFault("kill", fmt.Sprintf("%s/%d", cluster.GetFile().Sites[0], masterIndex))
 	testutil.RequireNoError(t, show.ConfirmHold(ctx, hold))
 }

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/vurelia/onetrip/examples/onetripexec"
+	"github.com/vurelia/onetrip/client"
 )
 
-// ErrUnavailable means that a read failed. Repeat it, at any site.
+// ErrUnavailable means that a read failed. Repeat it.
 var ErrUnavailable = errors.New("booking: the cluster is unavailable")
 
 // SeatState is the state of a seat in a seat map.
@@ -25,11 +25,11 @@ const (
 // GetSeatMap returns the state of every seat from the client's own site, without a wide-area round
 // trip. It may be stale, so it is for display: PlaceHold decides who gets a seat.
 func (s Show) GetSeatMap(ctx context.Context) ([]SeatState, error) {
-	arguments := append(make([]any, 0, 1+s.SeatCount), "STALEGET")
-	for seat := range s.SeatCount {
-		arguments = append(arguments, key(s.GetSeatKey(seat)))
+	keys := make([]string, s.SeatCount)
+	for seat := range keys {
+		keys[seat] = s.GetSeatKey(seat)
 	}
-	replies, err := onetripexec.RunCommands(ctx, s.Client, arguments)
+	replies, err := s.Client.Read(ctx, client.GetStale(keys...))
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the seat map: %w", ErrUnavailable, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/testing/history"
@@ -40,9 +42,11 @@ var answers = map[error]history.Answer{
 
 // recordedSale runs sessions of the example on one show, and records them for history.CheckSale.
 type recordedSale struct {
-	t       *testing.T
-	clients []*redis.Client // by site
-	epoch   time.Time
+	t *testing.T
+	// clients and directClients are by site, and use only that site.
+	clients       []*client.Client
+	directClients []*redis.Client
+	epoch         time.Time
 
 	mutex sync.Mutex
 	history.SaleHistory
@@ -52,6 +56,10 @@ type recordedSale struct {
 
 func (s *recordedSale) getShow(site int) booking.Show {
 	return booking.Show{Client: s.clients[site%len(s.clients)], Name: fmt.Sprint("show", s.Show), SeatCount: s.SeatCount, CustomerLimit: s.CustomerLimit}
+}
+
+func (s *recordedSale) getDirectClient(show booking.Show) *redis.Client {
+	return s.directClients[slices.Index(s.clients, show.Client)]
 }
 
 // callAnySite runs an idempotent call at site, then at the following sites until one answers.
@@ -154,9 +162,9 @@ func (s *recordedSale) sendBackgroundCommand(sessionIndex int) {
 	case round%seatMapPeriod == sessionIndex%len(s.clients):
 		_, _ = show.GetSeatMap(ctx)
 	case round%2 == 0:
-		show.Client.IncrBy(ctx, show.GetAvailableKey(), 0)
+		s.getDirectClient(show).IncrBy(ctx, show.GetAvailableKey(), 0)
 	default:
-		show.Client.Set(ctx, show.GetCustomerKey(fmt.Sprint("plain:", sessionIndex)), 0, time.Minute)
+		s.getDirectClient(show).Set(ctx, show.GetCustomerKey(fmt.Sprint("plain:", sessionIndex)), 0, time.Minute)
 	}
 }
 
@@ -180,7 +188,7 @@ func (s *recordedSale) readKeys(site, keyCount int, getKey func(index int) strin
 	}
 	record.Site, record.Call = knowledge.Site(site), time.Since(s.epoch)
 	if err := s.callAnySite(site, func(ctx context.Context, show booking.Show) error {
-		replies, err := show.Client.MGet(ctx, keys...).Result()
+		replies, err := s.getDirectClient(show).MGet(ctx, keys...).Result()
 		if err != nil {
 			<-ctx.Done()
 			return errors.Join(booking.ErrUnknown, err)

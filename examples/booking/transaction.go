@@ -1,45 +1,46 @@
 package booking
 
 import (
-	"context"
+	"errors"
 	"fmt"
 
-	"github.com/redis/go-redis/v9"
-
-	"github.com/vurelia/onetrip/examples/onetripexec"
+	"github.com/vurelia/onetrip/client"
 )
 
-type key = onetripexec.Key
+// ErrUnknown means that a write may or may not take effect. Call ResolveHold after PlaceHold, and repeat any other call.
+var ErrUnknown = errors.New("booking: the outcome is unknown")
 
-// transaction is the content of one onetrip_exec.
+// The results of ResolveHold for a hold that is not known to have been placed.
+var (
+	ErrAborted   = client.ErrAborted
+	ErrForgotten = client.ErrForgotten
+)
+
+// transaction has the steps of one write.
 type transaction struct {
-	commands []onetripexec.Command
-	// refusals maps the index of each CHECK to the error for its failure.
+	steps []client.Step
+	// refusals maps the index of each check to the error for its failure.
 	refusals map[int]error
 }
 
-func (t *transaction) addCommand(arguments ...any) { t.commands = append(t.commands, arguments) }
+func (t *transaction) addSteps(steps ...client.Step) { t.steps = append(t.steps, steps...) }
 
-func (t *transaction) addCheck(refusal error, checkedKey key, condition ...any) {
+func (t *transaction) addCheck(refusal error, check client.Step) {
 	if t.refusals == nil {
 		t.refusals = map[int]error{}
 	}
-	t.refusals[len(t.commands)] = refusal
-	t.addCommand(append([]any{"CHECK", checkedKey}, condition...)...)
+	t.refusals[len(t.steps)] = refusal
+	t.addSteps(check)
 }
 
-// executeWithRetries sends the transaction with sendUntilAnswered, and converts -CHECKFAILED to its refusal.
-func (t *transaction) executeWithRetries(ctx context.Context, client redis.UniversalClient) error {
-	_, err := sendUntilAnswered(ctx, client, func() ([]any, error) { return onetripexec.RunCommands(ctx, client, t.commands...) })
-	if err == nil {
-		return nil
+// convertResult takes the result of a call with the steps of t. A refusal becomes ErrUnknown too, since the caller may be
+// repeating an earlier call that can still take effect.
+func (t *transaction) convertResult(_ []any, err error) error {
+	if failed, isFailedCheck := errors.AsType[*client.CheckFailedError](err); isFailedCheck {
+		return fmt.Errorf("%w (%s)", t.refusals[failed.Index], failed.Key)
 	}
-	var index int
-	if _, scanErr := fmt.Sscanf(err.Error(), "CHECKFAILED %d", &index); scanErr == nil && t.refusals[index] != nil {
-		return fmt.Errorf("%w (%s)", t.refusals[index], t.commands[index][1])
+	if err == nil || errors.Is(err, ErrAborted) || errors.Is(err, ErrForgotten) {
+		return err
 	}
-	if redis.HasErrorPrefix(err, "ABORTED") {
-		return ErrAborted
-	}
-	return err
+	return fmt.Errorf("%w: %w", ErrUnknown, err)
 }

@@ -49,11 +49,11 @@ func (c ownersCluster) waitForMasters(masterCount int) {
 	}
 }
 
-func (c ownersCluster) countForwardedOperations() (count float64) {
-	for _, node := range c.listNodes() {
+func countForwardedOperations(t *testing.T, nodes []clusterfile.Node) (count float64) {
+	for _, node := range nodes {
 		client := admin.Client{Address: node.AdminAddress}
-		metrics, err := client.GetMetrics(c.t.Context())
-		testutil.RequireNoError(c.t, err)
+		metrics, err := client.GetMetrics(t.Context())
+		testutil.RequireNoError(t, err)
 		count += metrics[`onetrip_forwarded_operations_total{destination="own_site"}`]
 	}
 	return count
@@ -99,10 +99,10 @@ func appendDuring(t *testing.T, appenders []*listAppender, action func()) {
 func (c ownersCluster) requireDirectRouting(appenders []*listAppender) {
 	for _, appender := range appenders {
 		testutil.WaitUntil(c.t, appender.library+" sends each command to its owner", func() bool {
-			countBefore := c.countForwardedOperations()
+			countBefore := countForwardedOperations(c.t, c.listNodes())
 			testutil.RequireNoError(c.t, appender.run([][]execCall{}))
 			testutil.RequireNoError(c.t, appender.runRound())
-			return c.countForwardedOperations() == countBefore
+			return countForwardedOperations(c.t, c.listNodes()) == countBefore
 		})
 	}
 }
@@ -136,7 +136,7 @@ func TestLibrariesFollowOwnersThroughResizeAndNodeFailure(t *testing.T) {
 	cluster := startOwnersCluster(t, 2)
 	appenders := cluster.startAppenders()
 	appendDuring(t, appenders, func() {})
-	if count := cluster.countForwardedOperations(); count != 0 {
+	if count := countForwardedOperations(t, cluster.listNodes()); count != 0 {
 		t.Fatalf("the nodes have forwarded %v operations, expected none", count)
 	}
 

@@ -70,7 +70,9 @@ type listAppender struct {
 // appendedListCount lists cover the masters of a site.
 const appendedListCount = 16
 
-func (a *listAppender) getKey(listIndex int) string { return fmt.Sprintf("{%d}%s", listIndex, a.library) }
+func (a *listAppender) getKey(listIndex int) string {
+	return fmt.Sprintf("{%d}%s", listIndex, a.library)
+}
 
 // runRound repeats the next round until it succeeds.
 func (a *listAppender) runRound() error {

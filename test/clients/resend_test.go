@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	onetrip "github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
@@ -127,21 +128,28 @@ func TestFault13DroppedConnectionAfterCommit(t *testing.T) {
 func TestResendIntoPartition(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	nodes := cluster.GetFile().Nodes
+	const openedSaleReply = "*2\r\n:1\r\n+OK\r\n"
 	var droppedCount atomic.Int32
 	committed, partitioned := make(chan struct{}, 2), make(chan struct{})
-	client := newPlainClient(t, &redis.Options{Addr: startProxy(t, nodes[0].ClientAddress, func(reply []byte) bool {
-		if resp.Type(reply[0]) != resp.TypeInteger || droppedCount.Add(1) > 2 {
+	proxyAddress := startProxy(t, nodes[0].ClientAddress, func(reply []byte) bool {
+		if resp.Type(reply[0]) != resp.TypeInteger && string(reply) != openedSaleReply || droppedCount.Add(1) > 2 {
 			return false
 		}
 		committed <- struct{}{}
 		<-partitioned
 		return true
-	})})
-	remote := newPlainClient(t, &redis.Options{Addr: nodes[1].ClientAddress})
-	show := booking.Show{Client: client, Name: "show"}
+	})
+	client, remote := newPlainClient(t, &redis.Options{Addr: proxyAddress}), newPlainClient(t, &redis.Options{Addr: nodes[1].ClientAddress})
+	options := onetrip.Options{Sites: []onetrip.Site{{ClientAddresses: []string{proxyAddress}}}, HedgeDelay: time.Hour}
+	options.Redis.Dialer = func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, proxyAddress)
+	}
+	bookingClient, err := onetrip.New(options)
+	testutil.RequireNoError(t, err)
+	defer func() { _ = bookingClient.Close() }()
+	show := booking.Show{Client: bookingClient, Name: "show"}
 	openContext, cancelOpen := context.WithCancel(t.Context())
 	defer cancelOpen()
-	client.AddHook(cancelHook{commandName: "msetnx", cancel: cancelOpen})
 	decrementResult, openResult := make(chan error, 1), make(chan error, 1)
 	go func() { decrementResult <- client.Do(t.Context(), "ONCE", "token", "DECRBY", "stock", 2).Err() }()
 	go func() { openResult <- show.OpenSale(openContext, 8) }()
@@ -160,30 +168,10 @@ func TestResendIntoPartition(t *testing.T) {
 	if err := <-decrementResult; !regexp.MustCompile("^NOQUORUM .*this attempt.*RESOLVE").MatchString(fmt.Sprint(err)) {
 		t.Errorf("the resent ONCE gave error %v, expected a refusal of this attempt that names RESOLVE", err)
 	}
-	if err := <-openResult; !errors.Is(err, booking.ErrUnknown) {
-		t.Errorf("OpenSale returned %v, expected ErrUnknown", err)
+	time.AfterFunc(time.Second, cancelOpen) // Its resends are refused meanwhile.
+	if err := <-openResult; !errors.Is(err, booking.ErrUnknown) || !errors.As(err, new(*onetrip.UnknownOutcomeError)) {
+		t.Errorf("OpenSale returned %v, expected ErrUnknown with an UnknownOutcomeError", err)
 	}
 	testutil.WaitUntil(t, "the majority shows the open sale", func() bool { return remote.Get(t.Context(), show.GetUnsoldKey()).Val() == "8" })
 	expectResult(t, remote.Do(t.Context(), "RESOLVE", "stock", "token", 60), "[committed -2]")
-}
-
-// cancelHook calls cancel once go-redis has returned the result of a command.
-type cancelHook struct {
-	commandName string
-	cancel      context.CancelFunc
-}
-
-func (cancelHook) DialHook(next redis.DialHook) redis.DialHook { return next }
-
-func (cancelHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return next
-}
-
-func (h cancelHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	return func(ctx context.Context, command redis.Cmder) error {
-		if command.Name() == h.commandName {
-			defer h.cancel()
-		}
-		return next(ctx, command)
-	}
 }

@@ -10,8 +10,7 @@ import (
 	"log"
 	"time"
 
-	"github.com/redis/go-redis/v9"
-
+	"github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
 )
 
@@ -26,12 +25,12 @@ func main() {
 func runDemo(address string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	client := redis.NewClient(&redis.Options{Addr: address})
-	defer func() { _ = client.Close() }()
-	if err := client.Ping(ctx).Err(); err != nil {
-		return fmt.Errorf("connect to %s: %w", address, err)
+	cluster, err := client.New(client.Options{Sites: []client.Site{{ClientAddresses: []string{address}}}})
+	if err != nil {
+		return err
 	}
-	show := booking.Show{Client: client, Name: "demo:" + rand.Text(), SeatCount: 5000, CustomerLimit: 6}
+	defer func() { _ = cluster.Close() }()
+	show := booking.Show{Client: cluster, Name: "demo:" + rand.Text(), SeatCount: 5000, CustomerLimit: 6}
 	ann, bob, cai := booking.NewHold("ann", 0, 1, 2, 3), booking.NewHold("bob", 4, 5, 6, 7), booking.NewHold("cai", 8, 9)
 	placeHold := func(hold booking.Hold, duration time.Duration) func() error {
 		return func() error { return show.PlaceHold(ctx, hold, duration) }
