@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -61,6 +63,22 @@ func TestReadmeWritesNoKeyOfTheBookingGuide(t *testing.T) {
 
 func TestDocumentedRetryHelperRepeatsAfterEachConnectionError(t *testing.T) {
 	skipWithoutPythonModule(t, "redis")
-	helper := findInDocument(t, "docs/clients.md", "(?s)```python\n(import time\n\ndef run_with_retries.*?)```")[0]
-	runProgram(t, helper, "env", "PYTHONPATH=../../examples/onetripexec", "python3", "python/retry_helper.py")
+	runRetryHelper(t)
+}
+
+func runRetryHelper(t *testing.T, arguments ...string) {
+	t.Helper()
+	helper := findInDocument(t, "docs/clients.md", "(?s)```python\n(import time\n[^`]*def run_with_retries.*?)```")[0]
+	t.Log(runProgram(t, helper, "env", append([]string{"PYTHONPATH=../../examples/onetripexec", "python3", "python/retry_helper.py"}, arguments...)...))
+}
+
+func TestDocumentedRetryHelperCompletesAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	skipWithoutPythonModule(t, "redis")
+	cluster := clustertest.Start(t, localcluster.Options{})
+	arguments := []string{clustertest.BuildExecutable(t), cluster.GetDataDirectory()}
+	for _, node := range cluster.GetFile().Nodes {
+		arguments = append(arguments, node.ClientAddress)
+	}
+	runRetryHelper(t, arguments...)
 }

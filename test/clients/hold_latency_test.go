@@ -38,7 +38,7 @@ var (
 const (
 	heldShowCount, heldSeatCount, heldCustomerLimit = 600, 1_000_000, 6
 	// holdPoolSize exceeds the holds that one node has in flight at one share.
-	holdPoolSize = 2048
+	holdPoolSize = 1024
 )
 
 // holdPlacer holds seats of the show with the hash tag showName.
@@ -71,6 +71,9 @@ func sendHolds(t *testing.T, load *workload.Workload, placers []holdPlacer) (flo
 	var mutex sync.Mutex
 	start := time.Now()
 	for due := time.Duration(0); due < *holdDuration; due += time.Duration(rand.ExpFloat64() / *holdRate * float64(time.Second)) {
+		if rand.N(*holdDuration/4) > due {
+			continue // The rate rises for a quarter of the load, while the pools connect.
+		}
 		time.Sleep(time.Until(start.Add(due)))
 		running.Go(func() {
 			site, firstSeat := rand.N(len(placers)), rand.N(heldSeatCount-workload.MaxAmount)
@@ -109,7 +112,7 @@ func newOwnClient(t *testing.T, node clusterfile.Node) *onetrip.Client {
 }
 
 func connectFullDuplex(t *testing.T, node clusterfile.Node) holdPlacer {
-	pipeliner, err := newStockClient(t, node).AutoPipelineWithOptions(&redis.AutoPipelineOptions{FullDuplex: true})
+	pipeliner, err := newStockClient(t, node).AutoPipelineWithOptions(&redis.AutoPipelineOptions{FullDuplex: true, FullDuplexMaxHold: time.Hour})
 	testutil.RequireNoError(t, err)
 	return placeHoldWithGoRedis(pipeliner)
 }
@@ -118,7 +121,6 @@ var holdClientKinds = []struct {
 	name    string
 	connect func(*testing.T, clusterfile.Node) holdPlacer
 }{
-	{"warm-up", connectFullDuplex},
 	{"go-redis full duplex", connectFullDuplex},
 	{"go-redis pool", func(t *testing.T, node clusterfile.Node) holdPlacer {
 		return placeHoldWithGoRedis(newStockClient(t, node))
