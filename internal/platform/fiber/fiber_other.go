@@ -58,8 +58,8 @@ func NewSocket(connection net.Conn) (Socket, error) {
 // GetQueueDelay returns zero, since the Go scheduler queues the fibers.
 func GetQueueDelay() (ordinary, backlogged time.Duration) { return 0, 0 }
 
-// MeasureBatchingInterval returns zero, since the Go scheduler wakes the fibers.
-func MeasureBatchingInterval() time.Duration { return 0 }
+// MeasureBusyShare returns zero, since the Go scheduler wakes the fibers.
+func MeasureBusyShare() float64 { return 0 }
 
 // SetBatchingInterval has no effect.
 func SetBatchingInterval(time.Duration) {}

@@ -42,7 +42,8 @@ type scheduler struct {
 	isInputFrequent bool
 	// idlePollInterval replaces PollInterval while no fiber is runnable. See SetBatchingInterval.
 	idlePollInterval time.Duration
-	contention       contentionMeter
+	load             loadMeter
+	runEndTime       time.Duration // of the latest run of a fiber
 
 	// expectedWork is the sum of the expected durations of the runnable and running fibers.
 	expectedWork time.Duration
@@ -163,7 +164,7 @@ func (s *scheduler) runNextLocked(pool *coroutinePool) {
 	s.mutex.Lock()
 	duration := s.readClockLocked() - startTime
 	s.runnable.recordRun(f, duration)
-	f.runEndTime = s.now
+	f.runEndTime, s.runEndTime = s.now, s.now
 	s.expectedWork -= f.expectedDuration
 	f.expectedDuration = min(max(f.busyDuration, f.expectedDuration/2, f.excessDuration-saturationDuration+workPerWorker), workPerWorker)
 	s.runningCount--
@@ -209,8 +210,8 @@ func (s *scheduler) pollLocked() {
 	s.isPolling, s.isSleeping = false, false
 	s.pollTime = s.readClockLocked()
 	s.postponeWatchdogLocked()
-	if shouldSleep && s.pollTime >= wakeTime {
-		s.contention.addWakeDelay(s.pollTime - wakeTime)
+	if shouldSleep && s.runningCount == 0 {
+		s.load.addSleep(max(now, s.runEndTime), wakeTime, s.pollTime)
 	}
 
 	if s.sleepSinceInput += s.pollTime - now; len(socketEvents) > 0 {

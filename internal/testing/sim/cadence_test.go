@@ -19,11 +19,11 @@ type cadenceResult struct {
 }
 
 // measureCadence runs the conflicts of workloads/booking.json, with two reads of other keys for each write.
-func measureCadence(t testing.TB, showCount int, writesPerSecond float64, duration, batchingInterval time.Duration) (result cadenceResult) {
+func measureCadence(t testing.TB, showCount int, writesPerSecond float64, duration time.Duration, busyShare float64) (result cadenceResult) {
 	const coldKeyCount = 4096
 	c := startRingWithKeys(t, synthesis.Auto, 2*showCount+coldKeyCount)
 	for _, n := range c.nodes {
-		n.replica.SetBatchingInterval(batchingInterval)
+		n.replica.UpdateBatchingInterval(busyShare)
 	}
 	cumulativeWeights := []float64{1}
 	for rank := 2; rank <= showCount; rank++ {
@@ -75,9 +75,35 @@ func TestHalfOfTheFlushesOfALightLoadNeedNoSync(t *testing.T) {
 }
 
 func TestBatchingIntervalCutsRatesAndIsBoundedByRoundTrip(t *testing.T) {
-	result := measureCadence(t, 600, 300, 3*time.Second, time.Second)
+	result := measureCadence(t, 600, 300, 3*time.Second, 1)
 	if result.meanFloors > 1.11 || result.flushesPerSecond > 110 || result.messagesPerSecond > 500 {
 		t.Errorf("the result is %+v; expected at most 1.11 floors, 110 flushes/s and 500 messages/s", result)
+	}
+}
+
+func TestBatchingIntervalFollowsLoad(t *testing.T) {
+	const keyCount, period = 4096, 500 * time.Millisecond
+	c := startRingWithKeys(t, synthesis.Auto, keyCount)
+	n := c.nodes[0]
+	maxInterval := GetRing7().GetFloor(n.site) / 12
+	for _, load := range []struct {
+		name      string
+		busyShare float64
+		readCount int
+		expected  time.Duration
+	}{
+		{"idle", 0, 0, 0},
+		{"moderate load", 0.5, 100, maxInterval / 4},
+		{"contention", 1, 100, maxInterval},
+		{"large batches", 1, 40000, 5 * time.Millisecond},
+	} {
+		for index := range load.readCount {
+			n.Submit(Command{Keys: []Key{Key(index % keyCount)}, IsRead: true})
+		}
+		testutil.RequireNoError(t, c.RunFor(period))
+		if interval := n.replica.UpdateBatchingInterval(load.busyShare); (interval - load.expected).Abs() > load.expected/10 {
+			t.Errorf("%s: the batching interval is %v; expected about %v", load.name, interval, load.expected)
+		}
 	}
 }
 
