@@ -125,6 +125,13 @@ groups:
         annotations:
           summary: "A store on {{ $labels.instance }} has not been made durable for over a minute, so its log grows."
 
+      - alert: OnetripRefundsLate
+        expr: onetrip_refund_lag_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Refunds on {{ $labels.instance }} are {{ $value | humanizeDuration }} late, so counters include expired holds."
+
       - alert: OnetripSlowFsync
         expr: histogram_quantile(0.99, rate(onetrip_fsync_seconds_bucket[5m])) > 0.02
         for: 10m

@@ -188,6 +188,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'onetrip_refund_lag_seconds{instance="a"}', values: 20x40}
+      - {series: 'onetrip_refund_lag_seconds{instance="b"}', values: 0.8x40}
+    alert_rule_test:
+      - alertname: OnetripRefundsLate
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Refunds on a are 20s late, so counters include expired holds."}
+
+  - interval: 1m
+    input_series:
       - {series: 'onetrip_fsync_seconds_bucket{instance="a",le="0.02"}', values: 0+950x40}
       - {series: 'onetrip_fsync_seconds_bucket{instance="a",le="0.05"}', values: 0+1000x40}
       - {series: 'onetrip_fsync_seconds_bucket{instance="a",le="+Inf"}', values: 0+1000x40}

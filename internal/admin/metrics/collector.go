@@ -132,7 +132,7 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 	var epoch order.Epoch
 	var servingCount, coordinatedCount, haltedCount, requestCount, suspendedCount, retainedBytes int
 	var keyCount int64
-	var floor, lag, durableLag, linkDelay time.Duration
+	var floor, lag, durableLag, refundLag, linkDelay time.Duration
 	siteCount := len(v.Cluster.Sites)
 	connected := knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
@@ -154,7 +154,7 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 		connected &= status.Connected
 		epoch, floor = max(epoch, status.Stable.Epoch), max(floor, gauges.Floor)
 		lag, durableLag = max(lag, gauges.KnownLag), max(durableLag, gauges.DurableLag)
-		linkDelay = max(linkDelay, gauges.LinkDelay)
+		linkDelay, refundLag = max(linkDelay, gauges.LinkDelay), max(refundLag, local.GetRefundLag())
 		requestCount += status.RequestCount
 		suspendedCount += status.SuspendedCount
 		retainedBytes += status.RetainedBytes
@@ -167,6 +167,7 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
 	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())
+	s.addGauge("onetrip_refund_lag_seconds", "Time since the earliest deadline whose refund is outstanding, in the partitions that this node sweeps.", refundLag.Seconds())
 	s.addGauge("onetrip_link_delay_seconds", "Greatest wait of proposals for the links to or from a replica's second slowest peer.", linkDelay.Seconds())
 	s.addGauge("onetrip_pending_requests", "Requests that are not finished.", float64(requestCount))
 	s.addGauge("onetrip_suspended_proposals", "Proposals that wait for another partition, and whose keys are refused meanwhile.", float64(suspendedCount))

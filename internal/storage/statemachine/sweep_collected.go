@@ -14,6 +14,11 @@ type collectedRun struct {
 	keys        [][]byte
 }
 
+// isExpired is also true for a run from after now.
+func (r collectedRun) isExpired(now order.Timestamp) bool {
+	return now < r.collectedAt || now >= r.collectedAt.Add(sweepRetryDelay)
+}
+
 // collectedRows is the set of the keys that were collected within sweepRetryDelay. Scans add and look up ascending keys,
 // so most calls need only a comparison or two.
 type collectedRows struct {
@@ -25,24 +30,28 @@ type collectedRows struct {
 	gapStart, gapEnd []byte
 }
 
-// dropExpiredRuns also drops the runs from after now.
 func (c *collectedRows) dropExpiredRuns(now order.Timestamp) {
 	c.expectedKeys = nil
-	c.runs = slices.DeleteFunc(c.runs, func(run collectedRun) bool {
-		return now < run.collectedAt || now >= run.collectedAt.Add(sweepRetryDelay)
-	})
+	c.runs = slices.DeleteFunc(c.runs, func(run collectedRun) bool { return run.isExpired(now) })
 }
 
 // addKey copies key.
-func (c *collectedRows) addKey(key []byte, now order.Timestamp) {
+func (c *collectedRows) addKey(key []byte, now order.Timestamp) { c.addOwnedKey(c.copyKey(key), now) }
+
+func (c *collectedRows) copyKey(key []byte) []byte {
+	copied := c.keySlabs.AllocateSlice(len(key), bytesPerSlab)
+	copy(copied, key)
+	return copied
+}
+
+// addOwnedKey retains key.
+func (c *collectedRows) addOwnedKey(key []byte, now order.Timestamp) {
 	last := len(c.runs) - 1
 	if last < 0 || c.runs[last].collectedAt != now || bytes.Compare(key, c.runs[last].keys[len(c.runs[last].keys)-1]) <= 0 {
 		c.runs, last = append(c.runs, collectedRun{collectedAt: now}), last+1
 	}
-	copied := c.keySlabs.AllocateSlice(len(key), bytesPerSlab)
-	copy(copied, key)
-	if c.runs[last].keys = append(c.runs[last].keys, copied); bytes.Compare(key, c.gapStart) > 0 {
-		c.gapStart = copied
+	if c.runs[last].keys = append(c.runs[last].keys, key); bytes.Compare(key, c.gapStart) > 0 {
+		c.gapStart = key
 	}
 }
 

@@ -118,11 +118,11 @@ func requireVersion1TokenForgotten(t *testing.T, saveBackup func(procedure) stri
 	runProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		p.scenario.TokenRetention = stepSettlingDuration
 		p.bootstrapWithVersion(formats.FirstCluster)
+		destination := p.startDestination(time.Hour, clockStep) // Its start precedes the write, so RESOLVE depends on the horizon.
+		time.Sleep(time.Minute)
 		writeTime := p.dropFirstToken()
-		directory := saveBackup(p)
-		rebootWithSkew(clockStep, p.ListMachines()...)
-		p.restoreIntoEmptiedCluster(directory, nil)
-		p.requireResolution("[forgotten]", "token0", writeTime)
+		destination.restoreBackup(saveBackup(p))
+		destination.requireResolution("[forgotten]", "token0", writeTime)
 	})
 }
 
