@@ -29,6 +29,8 @@ type blockedCommand struct {
 	waiter     *waitqueue.Waiter
 	// deadline is zero if there is none.
 	deadline time.Time
+	// isLastProbe is set at the deadline. Each key of another node is then probed once more, since no signal announces its changes.
+	isLastProbe bool
 	// isSignaled is guarded by pipeline.mutex.
 	isSignaled bool
 	// remoteKeyCount is its part of Server.polledKeyCount.
@@ -169,7 +171,7 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 	for _, probe := range wait.Probes {
 		slots, keys = append(slots, probe.Slot), append(keys, probe.Keys[0])
 	}
-	b.waiter = c.server.options.Waiters.AddWaiter(slots, keys, wait.QueueName, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
+	b.waiter = c.server.options.Waiters.AddWaiter(slots, keys, wait.QueueName, wait.MaxTakenCount, func() { c.pipeline.resumeReader(func() { b.isSignaled = true }) })
 	return b
 }
 
@@ -177,11 +179,12 @@ func (c *connection) startWait(wait command.Wait, startTime time.Time) *blockedC
 func (b *blockedCommand) waitForClaim() bool {
 	defer func() { b.connection.call.StartTime = time.Now() }() // The wait is not latency.
 	for isClaimed := false; !b.endIfAbandoned(); {
-		if isClaimed || !b.deadline.IsZero() && time.Until(b.deadline) <= 0 {
+		if isClaimed = isClaimed || b.waiter.HasClaim(); isClaimed || b.isLastProbe {
 			return isClaimed
 		}
+		b.isLastProbe = !b.deadline.IsZero() && time.Until(b.deadline) <= 0
 		var interval time.Duration
-		if isClaimed, interval = b.probeKeys(); isClaimed {
+		if isClaimed, interval = b.probeKeys(); isClaimed || b.isLastProbe {
 			continue
 		}
 		if !b.deadline.IsZero() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 )
 
@@ -18,19 +19,19 @@ const (
 	maxProbeBatchSize = 128
 )
 
-// startedProbe is the probe of a key whose first waiter has sent it.
+// startedProbe is the probe of a key that a waiter has sent.
 type startedProbe struct {
 	operation    *command.Operation
 	claimedCount int
 	reply        []byte // guarded by pipeline.mutex
 }
 
-// probeKeys tries to claim members of each key whose first waiter it is. Otherwise it returns the time until its next call.
+// probeKeys tries to claim members, for itself and for the other waiters of the keys that it probes. Otherwise it returns the time until its next call.
 func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 	ownedSlots, remoteKeyCount := b.connection.server.view.Load().ownedSlots, 0
 	for operations := range slices.Chunk(b.wait.Probes, maxProbeBatchSize) {
-		for _, probe := range b.runProbes(operations) {
-			if b.waiter.ClaimMembers(probe.operation.Keys[0], b.wait.MaxTakenCount, b.wait.CountMembers(probe.reply), probe.claimedCount) {
+		for _, probe := range b.runProbes(operations, ownedSlots) {
+			if b.waiter.ClaimMembers(probe.operation.Keys[0], b.wait.CountMembers(probe.reply), probe.claimedCount) {
 				return true, 0
 			}
 			if ownedSlots.FindRun(probe.operation.Slot).Version == 0 {
@@ -51,11 +52,12 @@ func (b *blockedCommand) setRemoteKeyCount(count int) int64 {
 	return b.connection.server.polledKeyCount.Add(int64(delta))
 }
 
-// runProbes runs those of operations whose key's first waiter it is, concurrently. It returns nil if the connection is aborted.
-func (b *blockedCommand) runProbes(operations []command.Operation) (probes []*startedProbe) {
+// runProbes concurrently runs those of operations whose key's first waiter it is, and if isLastProbe also those outside
+// ownedSlots. It returns nil if the connection is aborted.
+func (b *blockedCommand) runProbes(operations []command.Operation, ownedSlots slotmap.Table) (probes []*startedProbe) {
 	c, replyCount := b.connection, 0 // guarded by pipeline.mutex
 	for index := range operations {
-		if claimedCount, isFirst := b.waiter.StartProbe(operations[index].Keys[0]); isFirst {
+		if claimedCount, isFirst := b.waiter.StartProbe(operations[index].Keys[0]); isFirst || b.isLastProbe && ownedSlots.FindRun(operations[index].Slot).Version == 0 {
 			probe := &startedProbe{operation: &operations[index], claimedCount: claimedCount}
 			probes = append(probes, probe)
 			c.server.options.Backend.SubmitFrom(&c.routing, *probe.operation, func(reply []byte) {

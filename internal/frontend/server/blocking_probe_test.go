@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,4 +77,28 @@ func TestWaitKnowsHowManyMembersItMayTake(t *testing.T) {
 			t.Errorf("%s has MaxTakenCount %d and the error %v, expected %d", line, wait.MaxTakenCount, err, expected)
 		}
 	}
+}
+
+// The first waiter's probe is never answered, so only the second one's own can show it the entry.
+func TestWaiterOfARemoteKeyDoesNotTimeOutAfterItsData(t *testing.T) {
+	backend, withheldProbes := newMemoryBackend(), newManualBackend()
+	addition, err := command.Compile(bytes.Fields([]byte("XADD b 1 seat 12")), command.Options{})
+	testutil.RequireNoError(t, err)
+	var probeCount atomic.Int32
+	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		switch {
+		case operation.Kind != command.KindStaleRead:
+			done(backend.executeOperation(operation))
+		case probeCount.Add(1) == 1:
+			withheldProbes <- done
+		default: // The entry precedes the answer, however slow the test is.
+			backend.executeOperation(addition)
+			done(backend.executeOperation(operation))
+		}
+	}))
+	first := server.connectBlockedClient("XREAD BLOCK 0 STREAMS b $")
+	answerProbe := testutil.ReceiveValue(t, withheldProbes)
+	server.connectClient().runScript("XREAD BLOCK 20 STREAMS b $ => [[b [[1-0 [seat 12]]]]]")
+	answerProbe([]byte("*0\r\n"))
+	first.expectReplies("[[b [[1-0 [seat 12]]]]]")
 }

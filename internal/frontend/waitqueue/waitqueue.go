@@ -23,6 +23,7 @@ type Table struct {
 	// queuesByKey has each queue under its key, and under the slot key of the slot-wide proposals that may modify that.
 	queuesByKey map[order.KeyHash]map[*queue]bool
 	waiterCount int
+	lastNumber  uint64
 }
 
 type queueID struct {
@@ -32,19 +33,29 @@ type queueID struct {
 
 type queue struct {
 	slotKey order.KeyHash
-	waiters list.List // of *Waiter, the oldest first
+	// waiters has each *Waiter without a claim, the oldest first. waiterCount includes the others.
+	waiters     list.List
+	waiterCount int
 	// claimedCount is the number of members that the pops in flight may remove.
 	claimedCount int
 }
 
 // findFirst returns the oldest waiter without a claim, or nil.
 func (q *queue) findFirst() *Waiter {
-	for element := q.waiters.Front(); element != nil; element = element.Next() {
-		if w := element.Value.(*Waiter); w.claimed == nil {
-			return w
-		}
+	if element := q.waiters.Front(); element != nil {
+		return element.Value.(*Waiter)
 	}
 	return nil
+}
+
+// insertWaiter returns w to its position.
+func (q *queue) insertWaiter(w *Waiter) *list.Element {
+	for element := q.waiters.Front(); element != nil; element = element.Next() {
+		if element.Value.(*Waiter).number > w.number {
+			return q.waiters.InsertBefore(w, element)
+		}
+	}
+	return q.waiters.PushBack(w)
 }
 
 func (q *queue) signalFirst() {
@@ -78,28 +89,32 @@ type Waiter struct {
 	table     *Table
 	queueName string
 	signal    func()
-	elements  map[order.KeyHash]*list.Element
+	// number rises in the order of arrival.
+	number uint64
+	// elements has each awaited key. Its elements are in their lists unless the waiter has a claim.
+	elements map[order.KeyHash]*list.Element
 	// claimed is the queue whose claimedCount includes takenCount, or nil.
 	claimed    *queue
 	takenCount int
 }
 
 // AddWaiter appends a waiter to the queue with queueName of each of keys. signal is called when it is the first of a queue whose key,
-// claims or order may have changed. It must not block or call this package. slots has the slot of each key.
-func (t *Table) AddWaiter(slots []uint16, keys []order.KeyHash, queueName string, signal func()) *Waiter {
+// claims or order may have changed, and when it gets a claim. It must not block or call this package. slots has the slot of each key.
+// takenCount is the number of members that one pop may remove.
+func (t *Table) AddWaiter(slots []uint16, keys []order.KeyHash, queueName string, takenCount int, signal func()) *Waiter {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.queues == nil {
 		t.queues, t.queuesByKey = map[queueID]*queue{}, map[order.KeyHash]map[*queue]bool{}
 	}
-	t.waiterCount++
-	w := &Waiter{table: t, queueName: queueName, signal: signal, elements: map[order.KeyHash]*list.Element{}}
+	t.waiterCount, t.lastNumber = t.waiterCount+1, t.lastNumber+1
+	w := &Waiter{table: t, queueName: queueName, signal: signal, number: t.lastNumber, takenCount: takenCount, elements: map[order.KeyHash]*list.Element{}}
 	for index, key := range keys {
 		if w.getQueue(key) == nil {
 			t.addQueue(queueID{key, queueName}, order.GetSlotKey(slots[index]))
 		}
-		if w.elements[key] == nil {
-			w.elements[key] = w.getQueue(key).waiters.PushBack(w)
+		if q := w.getQueue(key); w.elements[key] == nil {
+			w.elements[key], q.waiterCount = q.waiters.PushBack(w), q.waiterCount+1
 		}
 	}
 	return w
@@ -143,8 +158,8 @@ func (t *Table) GetWaiterCount() int {
 
 func (w *Waiter) getQueue(key order.KeyHash) *queue { return w.table.queues[queueID{key, w.queueName}] }
 
-// StartProbe reports whether w is the oldest waiter without a claim on one of its keys. Only then may it count that
-// key's members, and pass claimedCount to ClaimMembers.
+// StartProbe precedes a count of the members of one of w's keys, and returns the claimedCount for ClaimMembers.
+// isFirst means that w is the oldest waiter without a claim, whose counts serve the whole queue.
 func (w *Waiter) StartProbe(key order.KeyHash) (claimedCount int, isFirst bool) {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
@@ -152,26 +167,51 @@ func (w *Waiter) StartProbe(key order.KeyHash) (claimedCount int, isFirst bool) 
 	return q.claimedCount, q.findFirst() == w
 }
 
-// ClaimMembers reports whether the caller may attempt a pop of up to takenCount of the memberCount members of key, and
-// then call ReleaseClaim or LeaveQueues. Pops in flight have no order, so beside others it needs enough members for all.
-func (w *Waiter) ClaimMembers(key order.KeyHash, takenCount, memberCount, claimedCount int) bool {
+// ClaimMembers divides the memberCount members of key among its oldest waiters, and returns HasClaim. Pops in flight
+// have no order, so a waiter gets a claim beside others only if there are enough members for all.
+func (w *Waiter) ClaimMembers(key order.KeyHash, memberCount, claimedCount int) bool {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
-	if memberCount == 0 || claimedCount > 0 && memberCount < claimedCount+takenCount {
-		return false
+	q := w.getQueue(key)
+	claimedCount, first := max(claimedCount, q.claimedCount), q.findFirst()
+	next := first
+	for ; next != nil && memberCount > 0 && (claimedCount == 0 || memberCount >= claimedCount+next.takenCount); next = q.findFirst() {
+		claimedCount += next.takenCount
+		if next.takeClaimLocked(q); next != w {
+			next.signal()
+		}
 	}
-	w.claimed, w.takenCount = w.getQueue(key), takenCount
-	w.claimed.claimedCount += takenCount
-	for key := range w.elements {
-		w.getQueue(key).signalFirst()
+	if next != first {
+		q.signalFirst()
 	}
-	return true
+	return w.claimed != nil
+}
+
+// HasClaim reports whether w may attempt its pop, and then call ReleaseClaim or LeaveQueues.
+func (w *Waiter) HasClaim() bool {
+	w.table.mutex.Lock()
+	defer w.table.mutex.Unlock()
+	return w.claimed != nil
+}
+
+func (w *Waiter) takeClaimLocked(claimed *queue) {
+	w.claimed, claimed.claimedCount = claimed, claimed.claimedCount+w.takenCount
+	for key, element := range w.elements {
+		q := w.getQueue(key)
+		wasFirst := q.findFirst() == w
+		if q.waiters.Remove(element); wasFirst && q != claimed {
+			q.signalFirst()
+		}
+	}
 }
 
 // ReleaseClaim follows a pop that found no member. w keeps its position in each queue.
 func (w *Waiter) ReleaseClaim() {
 	w.table.mutex.Lock()
 	defer w.table.mutex.Unlock()
+	for key := range w.elements {
+		w.elements[key] = w.getQueue(key).insertWaiter(w)
+	}
 	w.releaseClaimLocked()
 }
 
@@ -190,7 +230,8 @@ func (w *Waiter) LeaveQueues() {
 	for key, element := range w.elements {
 		q := w.getQueue(key)
 		wasFirst := q.findFirst() == w
-		if q.waiters.Remove(element); q.waiters.Len() == 0 {
+		q.waiters.Remove(element) // That has no effect after takeClaimLocked.
+		if q.waiterCount--; q.waiterCount == 0 {
 			t.removeQueue(queueID{key, w.queueName})
 		} else if wasFirst {
 			q.signalFirst()

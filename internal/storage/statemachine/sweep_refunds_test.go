@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
 func (d *driver) runSweeps(count, limit int) {
@@ -129,4 +130,86 @@ func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
 		t.Errorf("row %q remains; expected no counter, tombstone or index row", key)
 		return true
 	})
+}
+
+// placeHolds stores count holds, which expire at intervals of a second from 21 s on.
+func (d *driver) placeHolds(count int) {
+	for index := range count {
+		d.executeOperation(compileLines(d.t, fmt.Sprintf("SET {a}seat:%d held EX %d", index, 21+index), fmt.Sprintf("ONEXPIRE {a}seat:%d {a}stock 1", index)))
+	}
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+}
+
+// countingStore counts the rows that the sweep reads.
+type countingStore struct {
+	store.Store
+	rowCount int
+}
+
+func (s *countingStore) Get(key string) ([]byte, bool) {
+	s.rowCount++
+	return s.Store.Get(key)
+}
+
+func (s *countingStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	s.Store.Scan(from, to, func(key, value []byte) bool {
+		s.rowCount++
+		return visit(key, value)
+	})
+}
+
+// No proposal is executed, so the rows in flight grow with each scan.
+func TestRefundSearchExaminesEachRowOnce(t *testing.T) {
+	const limit, scanCount = 100, 15
+	d, _ := newHookedDriver(t, smallLimits)
+	d.placeHolds(limit * (scanCount + 1))
+	s, counted := &d.sweep, &countingStore{Store: d.sweep.store}
+	s.store, s.slots = counted, allSlots
+	for index := range scanCount {
+		counted.rowCount, s.now = 0, d.position.Timestamp.Add(time.Hour+time.Duration(index)*sweepRetryDelay/20)
+		if keyCount := len(s.collectRefunds(limit)); keyCount != limit || counted.rowCount > 2*limit+index+2 {
+			t.Fatalf("scan %d returns %d keys after reading %d rows; expected %d, after two rows for each and one for each earlier scan", index, keyCount, counted.rowCount, limit)
+		}
+	}
+}
+
+func TestRefundBacklogHasTheOldestOutstandingDeadline(t *testing.T) {
+	d, _ := newHookedDriver(t, smallLimits)
+	start := d.position.Timestamp
+	d.requireReply("SET session x EX 10", "OK")
+	d.placeHolds(3)
+	scanAt := func(offset time.Duration, limit int, expectedDeadline time.Duration, isBehind bool) []command.Operation {
+		t.Helper()
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		d.position.Timestamp = max(d.position.Timestamp, start.Add(offset))
+		operations := d.CollectExpired(d.position.Timestamp, allSlots, limit)
+		backlog := d.GetRefundBacklog()
+		if actual := max(backlog.OldestDeadline.Sub(start), 0).Round(time.Second); actual != expectedDeadline || backlog.IsBehind != isBehind {
+			t.Fatalf("at %v the oldest deadline is %v, and IsBehind %t; expected %v and %t", offset, actual, backlog.IsBehind, expectedDeadline, isBehind)
+		}
+		return operations
+	}
+	scanAt(15*time.Second, 10, 0, false) // The session has no refund, and is never removed.
+	scanAt(30*time.Second, 1, 21*time.Second, true)
+	d.executeOperation(scanAt(31*time.Second, 1, 21*time.Second, true)[0])
+	d.executeOperation(scanAt(32*time.Second, 1, 21*time.Second, true)[0]) // It repeats the first proposal.
+	d.executeOperation(scanAt(32*time.Second, 10, 23*time.Second, false)[0])
+	scanAt(32*time.Second, 10, 0, false)
+	d.requireReply("GET {a}stock", "$1\r\n3\r\n")
+}
+
+func TestRefundOfAnAdoptedSlotPassesTheBacklog(t *testing.T) {
+	d, _ := newHookedDriver(t, smallLimits)
+	for index := range 100 {
+		d.requireReply(fmt.Sprintf("SET session:%d x EX 10", index), "OK")
+	}
+	d.placeHolds(1)
+	d.position.Timestamp = d.position.Timestamp.Add(time.Hour)
+	if operations := d.CollectExpired(d.position.Timestamp, nil, 4); len(operations) > 0 {
+		t.Fatalf("a partition without slots has %d operations; expected none", len(operations))
+	}
+	d.runSweeps(1, 4)
+	d.requireReply("GET {a}stock", "$1\r\n1\r\n")
 }
