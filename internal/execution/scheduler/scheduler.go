@@ -107,10 +107,11 @@ func failInvariant(format string, arguments ...any) {
 // GetProposal returns the proposal of a pending entry.
 func (s *Scheduler[P]) GetProposal(e *Entry) *P { return s.getPending(e).proposal }
 
+// getPending panics unless e is pending. It does not call failInvariant, so that the compiler inlines it.
 func (s *Scheduler[P]) getPending(e *Entry) *pendingProposal[P] {
-	pending := s.owners.findArrival(e.arrivalNumber)
-	if pending == nil || pending.queue[0].Entry != e {
-		failInvariant("the entry with arrival number %d is not pending", e.arrivalNumber)
+	pending := &s.owners.arrivals[e.arrivalNumber-s.owners.firstNumber]
+	if pending.queue[0].Entry != e {
+		panic("scheduler invariant violated: an entry is not pending")
 	}
 	return pending
 }
