@@ -67,6 +67,8 @@ func (c Counts) addReplicaCounters(counters replica.Counters) {
 type Cluster struct {
 	// inputPaddingBytes lengthens each round of the inputs of this partition.
 	inputPaddingBytes int
+	// dropsPartnerMessages loses the exchange messages from this partition to the others.
+	dropsPartnerMessages bool
 
 	options Options
 	// partitions is nil unless the cluster is one of several.

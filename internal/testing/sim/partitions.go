@@ -57,6 +57,8 @@ func (n *Node) sendExchange(partition slotmap.PartitionID, site knowledge.Site, 
 	c, link := n.cluster, &n.cluster.partitions.SiteLink
 	if site != n.site {
 		link = c.GetLink(n.site, site)
+	} else if c.dropsPartnerMessages {
+		return true
 	}
 	receiver, message := c.partitions.Clusters[partition].nodes[site], slices.Clone(message)
 	for isSent, jitter := !link.IsCut && !c.drawBool(link.LossRate), link.Jitter; isSent; isSent, jitter = c.drawBool(link.DuplicationRate), maxReorderDelay {

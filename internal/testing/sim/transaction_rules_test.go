@@ -179,6 +179,46 @@ func TestRuleX10InputsOutliveTheirConsumersLastCheckpoint(t *testing.T) {
 	testutil.RequireNoError(t, p.CheckConvergence())
 }
 
+// executeOnlyInPartner commits a transaction everywhere. p.own lacks its input until p.partner.dropsPartnerMessages is cleared.
+func (p partitionPair) executeOnlyInPartner() (piece *Operation) {
+	p.t.Helper()
+	piece = p.submitTransfer(0)
+	p.waitForIssue()
+	p.partner.dropsPartnerMessages = true
+	p.runFor(500 * time.Millisecond)
+	for index, n := range p.own.nodes {
+		if own, partner := n.GetStatus().Counters.ExecutedPieces, p.partner.nodes[index].GetStatus().Counters.ExecutedPieces; own != 0 || partner != 1 {
+			p.t.Fatalf("site %d has executed %d own pieces and %d of the partner; expected 0 and 1", index, own, partner)
+		}
+	}
+	return piece
+}
+
+// The consumer's log lacks the input too (rule X25), so only the partner's row has it.
+func TestRuleX10InputsOutliveAnExecutionThatIsNotLogged(t *testing.T) {
+	p := startPartitionPair(t)
+	piece, syncLatency := p.executeOnlyInPartner(), p.own.GetNode(0).SyncLatency
+	for _, n := range p.own.nodes {
+		n.SyncLatency, n.TransferLatency = time.Minute, time.Minute
+	}
+	p.partner.dropsPartnerMessages = false
+	p.requireOutcome(piece, replica.OutcomeExecuted, time.Second)
+	p.runFor(10 * time.Second)
+	restartAllNodes(p.partner)
+	for _, n := range p.own.nodes {
+		n.SyncLatency, n.TransferLatency = syncLatency, 0
+	}
+	restartAllNodes(p.own)
+	testutil.RequireNoError(t, p.CheckConvergence())
+}
+
+func TestRuleX16PartnerIsNeededWhileAnotherSitesPieceLacksItsInput(t *testing.T) {
+	p := startPartitionPair(t)
+	if p.executeOnlyInPartner(); !p.own.GetNode(1).replica.NeedsPartner(1) {
+		t.Error("NeedsPartner is false while a piece waits for that partner's input; expected true")
+	}
+}
+
 func TestRuleX12PositionFarAheadEndsThePartnersEpoch(t *testing.T) {
 	p := startPartitionPair(t)
 	for _, n := range p.own.nodes {
