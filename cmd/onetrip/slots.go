@@ -26,7 +26,24 @@ func newSlotsCommand() *cobra.Command {
 		}
 		return printReport(&slots)
 	}
-	command.AddCommand(newRebalanceCommand())
+	command.AddCommand(newRebalanceCommand(), newTopCommand())
+	return command
+}
+
+func newTopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "top --address ADMIN",
+		Short: "List the busiest hash tags of the last 10 s, over all sites",
+		Args:  cobra.NoArgs,
+	}
+	client, printReport := addAddressFlag(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		tags, err := client.GetTopTags(command.Context())
+		if err != nil {
+			return err
+		}
+		return printReport(tags)
+	}
 	return command
 }
 

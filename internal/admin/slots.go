@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/vurelia/onetrip/internal/admin/telemetry"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
@@ -14,6 +15,7 @@ import (
 const (
 	SlotsPath     = "/slots"
 	RebalancePath = "/rebalance"
+	TopTagsPath   = "/slots/top"
 )
 
 // Slots is the division of the hash slots among the partitions.
@@ -66,6 +68,25 @@ func (s *Slots) WriteTable(output io.Writer) error {
 			ranges[index] = fmt.Sprintf("%d-%d", run.First, run.Last)
 		}
 		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", partition.ID, merged.CountSlots(), partition.Departing.CountSlots(), strings.Join(ranges, " "))
+	}
+	return writeAligned(output, text.String())
+}
+
+// TopTags has the busiest hash tags of the last 10 s at all sites, most writes first.
+type TopTags []telemetry.HotTag
+
+// GetTopTags returns the busiest tags at the nodes that answer.
+func (c Client) GetTopTags(ctx context.Context) (tags TopTags, err error) {
+	err = c.callWithTimeout(ctx, http.MethodGet, TopTagsPath, nil, &tags)
+	return tags, err
+}
+
+// WriteTable writes one line for each tag.
+func (t TopTags) WriteTable(output io.Writer) error {
+	var text strings.Builder
+	text.WriteString("TAG\tSLOT\tPARTITION\tWRITES/S\tREADS/S\n")
+	for _, tag := range t {
+		fmt.Fprintf(&text, "%s\t%d\t%d\t%.1f\t%.1f\n", tag.Tag, tag.Slot, tag.Partition, tag.WriteRate, tag.ReadRate)
 	}
 	return writeAligned(output, text.String())
 }

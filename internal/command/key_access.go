@@ -7,6 +7,15 @@ import (
 
 // VisitKeyAccesses is VisitKeys that also reports whether an instruction that can write names the key.
 func VisitKeyAccesses(payload []byte, visit func(key []byte, isWritten bool)) {
+	// The program of a piece lacks the instructions that also name another partition's keys.
+	if decoded, isPiece := decodePiece(payload); isPiece {
+		VisitKeyAccesses(decoded.transaction, func(key []byte, isWritten bool) {
+			if !decoded.isForeignKey(key) {
+				visit(key, isWritten)
+			}
+		})
+		return
+	}
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 )
@@ -62,6 +63,8 @@ func (s reportSource) GetComparisonStatus(id placement.PartitionID) admin.Compar
 func (s reportSource) GetClockDoubt() string { return string(s.clockChecker.GetDoubt()) }
 
 func (s reportSource) HasServingRoute() bool { return s.router.HasServingRoute() }
+
+func (s reportSource) GetSlotTable() slotmap.Table { return s.router.GetSlotTable() }
 
 func (s reportSource) CountRefusals() (count uint64) {
 	for index := range s.server.Refusals {

@@ -124,9 +124,13 @@ func (p *Partition) countStart(operation *command.Operation) (sampleWeight int) 
 
 func (p *Partition) sampleKeys(sample keySample) {
 	if sample.weight != 0 {
+		var tags telemetry.TagSample
+		totals := p.options.Metrics.Totals
 		command.VisitKeyAccesses(sample.payload, func(key []byte, isWritten bool) {
-			p.options.Metrics.Totals.HotKeys.AddSample(key, isWritten, sample.weight)
+			totals.HotKeys.AddSample(key, isWritten, sample.weight)
+			tags.AddKey(key, isWritten)
 		})
+		totals.HotTags.AddSample(tags, sample.weight)
 	}
 }
 

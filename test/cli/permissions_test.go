@@ -25,7 +25,8 @@ run_as_carts RESOLVE cart:1 cart:token-2 0
 run_as_carts RESOLVE cart:1 token-3 0
 until get_overview admin | grep -o '"name":"cart:17"'; do run_as_carts -r 200 STALEGET cart:17 > /dev/null; done
 for user in carts prometheus; do
-  get_overview $user | grep -o '"hot_keys":\[\]'
+  get_overview $user | grep -o '"hot_keys":\[\],"hot_tags":\[\]'
+  onetrip slots top --address "$ADMIN" --user $user --password-file $user.password || true
   onetrip export --address "$ADMIN" --user $user --password-file $user.password || true
 done
 `
@@ -45,5 +46,6 @@ func TestDocumentedPermissionProceduresRunAsWritten(t *testing.T) {
 	requireInOrder(t, output,
 		"OK", "NOPERM No permissions to access a key: '{show:1}:available'", "onetrip_info{",
 		"NOPERM No permissions to access a key: '{cart:17}:secret'", "OK", "committed", "aborted", "NOPERM No permissions to resolve", `"name":"cart:17"`,
-		`"hot_keys":[]`, "user carts has the role read-write", `"hot_keys":[]`, "user prometheus has the role monitor")
+		`"hot_keys":[],"hot_tags":[]`, "hash tags are parts of keys", "user carts has the role read-write",
+		`"hot_keys":[],"hot_tags":[]`, "hash tags are parts of keys", "user prometheus has the role monitor")
 }

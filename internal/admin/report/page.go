@@ -17,6 +17,7 @@ import (
 func (r *Reporter) ListRoutes() []admin.Route {
 	return statuspage.NewRoutes(
 		admin.NewJSONRoute("GET "+admin.HealthPath, admin.AccessReadOnly, r.assessCluster),
+		admin.NewJSONRoute("GET "+admin.TopTagsPath, admin.AccessReadOnly, r.listTopTags),
 		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, r.getOverview),
 		admin.NewQueryRoute("GET /spread", admin.AccessReadOnly, r.getTrace),
 	)
@@ -26,12 +27,21 @@ func (r *Reporter) ListRoutes() []admin.Route {
 func (r *Reporter) BuildReport(context.Context, struct{}) (statuspage.Report, error) {
 	return statuspage.Report{
 		NodeReport: r.DescribeNode(), Activity: r.window.GetActivity(), HotKeys: r.totals.HotKeys.GetHottest(statuspage.HotKeyLimit), Baseline: r.getDelays().Baseline,
+		HotTags: r.totals.HotTags.GetBusiest(statuspage.HotKeyLimit, r.node.GetSlotTable()),
 	}, nil
 }
 
 func (r *Reporter) assessCluster(ctx context.Context, _ struct{}) (health.Cluster, error) {
 	v := r.node.GetView()
 	return r.poller.PollAllNodes(ctx, r.buildInput(v, v.Placement.GetPartitionIDs())).Health, nil
+}
+
+func (r *Reporter) listTopTags(ctx context.Context, _ struct{}) (admin.TopTags, error) {
+	if !admin.MaySeeKeys(ctx) {
+		return nil, fmt.Errorf("%w: hash tags are parts of keys, so they need the role read-only or higher, without key patterns", admin.ErrForbidden)
+	}
+	v := r.node.GetView()
+	return r.poller.PollAllNodes(ctx, r.buildInput(v, v.Placement.GetPartitionIDs())).HotTags, nil
 }
 
 func (r *Reporter) getOverview(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
@@ -42,7 +52,7 @@ func (r *Reporter) getOverview(ctx context.Context, _ struct{}) (statuspage.Over
 		Summary: r.poller.GetSummary(ctx, input), HidesKeys: !admin.MaySeeKeys(ctx),
 	}
 	if overview.HidesKeys {
-		overview.HotKeys = overview.HotKeys[:0]
+		overview.HotKeys, overview.HotTags = overview.HotKeys[:0], overview.HotTags[:0]
 	}
 	return overview, nil
 }

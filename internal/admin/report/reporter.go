@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/partition"
 )
@@ -45,6 +46,8 @@ type Node interface {
 	GetView() View
 	GetComparisonStatus(placement.PartitionID) admin.ComparisonStatus
 	HasServingRoute() bool
+	// GetSlotTable returns the hints of the router.
+	GetSlotTable() slotmap.Table
 	// GetClockDoubt returns health.NodeReport.ClockDoubt.
 	GetClockDoubt() string
 	// CountRefusals returns the number of availability errors that clients were sent.
@@ -86,6 +89,7 @@ func (r *Reporter) RunSampler(ctx context.Context) {
 	for {
 		r.window.AddPoint(time.Now(), r.totals.GetCounts(), r.node.CountRefusals())
 		r.totals.HotKeys.DecayCounts()
+		r.totals.HotTags.StartInterval()
 		roundTrips, _ := r.clock.GetCurrentRoundTrips()
 		r.baselineMutex.Lock()
 		r.baseline.AddSample(time.Since(startTime), convertMatrix(roundTrips))

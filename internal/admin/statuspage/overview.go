@@ -12,6 +12,9 @@ const (
 	anyWriteClass = "any_write"
 )
 
+// listedTagCount is the limit for the tags of a Summary.
+const listedTagCount = 20
+
 // Overview is the document that the page polls. assets/types.d.ts declares it for the scripts.
 type Overview struct {
 	Cluster string `json:"cluster"`
@@ -19,7 +22,7 @@ type Overview struct {
 	Site    string `json:"site"`
 	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64 `json:"rtt_ms"`
-	// HidesKeys means that HotKeys is empty, because the user may not see every key.
+	// HidesKeys means that HotKeys and HotTags are empty, because the user may not see every key.
 	HidesKeys bool `json:"hides_keys"`
 	Summary
 }
@@ -30,6 +33,7 @@ type Summary struct {
 	Sites      []Site             `json:"sites"`
 	Partitions []health.Partition `json:"partitions"`
 	HotKeys    []telemetry.HotKey `json:"hot_keys"`
+	HotTags    []telemetry.HotTag `json:"hot_tags"`
 	// BaselineRoundTrips has the lowest baseline of each link that a node has reported.
 	BaselineRoundTrips [][]float64 `json:"baseline_rtt_ms"`
 	// PolledNodeCount is the number of nodes in the last round, which the rates are extrapolated from.
@@ -57,6 +61,7 @@ type Latency struct {
 func summarizeResults(input health.Input, results map[string]pollResult, round int) Summary {
 	var summary Summary
 	var hotKeys []telemetry.HotKey
+	var hotTags []telemetry.VersionedTag
 	var answerRate, refusalRate float64
 	activities := make([]siteActivity, len(input.Sites))
 	input.Observations = map[string]health.Observation{}
@@ -71,7 +76,7 @@ func summarizeResults(input health.Input, results map[string]pollResult, round i
 				latest = append(latest, result)
 			}
 			input.Delays.Baseline = health.MergeBaselines(input.Delays.Baseline, result.Baseline)
-			hotKeys = append(hotKeys, result.HotKeys...)
+			hotKeys, hotTags = append(hotKeys, result.HotKeys...), append(hotTags, result.HotTags...)
 			input.Observations[node] = health.Observation{NodeReport: result.NodeReport, Round: result.round, HasFailed: result.err != nil}
 		}
 		activity := &activities[site]
@@ -89,6 +94,10 @@ func summarizeResults(input health.Input, results map[string]pollResult, round i
 	}
 	summary.Health, summary.BaselineRoundTrips = health.AssessCluster(input), input.Delays.Baseline
 	summary.Partitions, summary.HotKeys = summary.Health.Partitions, telemetry.SelectHottest(hotKeys, shownKeyCount)
+	summary.HotTags = []telemetry.HotTag{}
+	for _, tag := range telemetry.SelectBusiest(hotTags, listedTagCount) {
+		summary.HotTags = append(summary.HotTags, tag.HotTag)
+	}
 	for index, site := range summary.Health.Sites {
 		summary.Sites = append(summary.Sites, activities[index].summarizeSite(site))
 	}

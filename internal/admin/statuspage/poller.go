@@ -21,7 +21,7 @@ const (
 	reportTimeout      = 2 * time.Second
 	// maxRoundGap is the pause between two rounds after which the earlier reports are discarded.
 	maxRoundGap = 15 * time.Second
-	// HotKeyLimit is the number of keys in a Report.
+	// HotKeyLimit is the number of keys in a Report, and the limit for its tags.
 	HotKeyLimit = 32
 )
 
@@ -30,6 +30,8 @@ type Report struct {
 	health.NodeReport
 	Activity telemetry.Activity `json:"activity"`
 	HotKeys  []telemetry.HotKey `json:"hot_keys"`
+	// HotTags is absent from the reports of release 0.5.0.
+	HotTags []telemetry.VersionedTag `json:"hot_tags,omitempty"`
 	// Baseline is the node's own health.Delays.Baseline. Release 05be01f4 sends none.
 	Baseline [][]float64 `json:"baseline_rtt_ms,omitempty"`
 }

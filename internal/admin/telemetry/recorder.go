@@ -70,6 +70,7 @@ func (c *Counts) addCounts(other *Counts) {
 // Totals holds everything that a node's recorders have published. It is safe for concurrent use.
 type Totals struct {
 	HotKeys HotKeys
+	HotTags HotTags
 
 	mutex  sync.Mutex
 	counts Counts

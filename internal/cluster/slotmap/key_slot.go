@@ -20,11 +20,7 @@ var crcTables = func() (tables [4][256]uint16) {
 
 // GetSlot returns the hash slot of key. If key has a non-empty {tag}, only the tag is hashed.
 func GetSlot(key []byte) uint16 {
-	if start := bytes.IndexByte(key, '{') + 1; start > 0 {
-		if length := bytes.IndexByte(key[start:], '}'); length > 0 {
-			key = key[start : start+length]
-		}
-	}
+	key = GetHashTag(key)
 	var checksum uint16
 	for ; len(key) >= 4; key = key[4:] {
 		checksum = crcTables[3][byte(checksum>>8)^key[0]] ^ crcTables[2][byte(checksum)^key[1]] ^ crcTables[1][key[2]] ^ crcTables[0][key[3]]
@@ -33,4 +29,14 @@ func GetSlot(key []byte) uint16 {
 		checksum = checksum<<8 ^ crcTables[0][byte(checksum>>8)^character]
 	}
 	return checksum % SlotCount
+}
+
+// GetHashTag returns the part of key that determines its slot, which is all of a key without a hash tag.
+func GetHashTag(key []byte) []byte {
+	if start := bytes.IndexByte(key, '{') + 1; start > 0 {
+		if length := bytes.IndexByte(key[start:], '}'); length > 0 {
+			return key[start : start+length]
+		}
+	}
+	return key
 }

@@ -28,10 +28,12 @@ export function renderTotals({ sites }) {
     createTotal("Refused or unknown", formatNumber(refusalRate), "a second", refusalRate > 0 ? "bad" : ""));
 }
 
-/** @type {(overview: Overview) => void} */
-export function renderHotKeys({ hot_keys, hides_keys }) {
-  const highestRate = Math.max(...hot_keys.map((key) => key.reads_per_second + key.writes_per_second));
-  const rows = hot_keys.map(({ name, reads_per_second, writes_per_second }) => {
+const SHOWN_TAG_COUNT = 5;
+
+/** @type {(keys: HotKey[]) => HTMLElement[]} */
+function createRateRows(keys) {
+  const highestRate = Math.max(...keys.map((key) => key.reads_per_second + key.writes_per_second));
+  return keys.map(({ name, reads_per_second, writes_per_second }) => {
     const [writeWidth, readWidth] = [writes_per_second, reads_per_second].map((rate) => `${(100 * rate) / highestRate}%`);
     const bar = createSvg("svg", { "aria-hidden": true },
       createSvg("rect", { width: writeWidth, height: "100%", class: "filled write" }),
@@ -39,6 +41,13 @@ export function renderHotKeys({ hot_keys, hides_keys }) {
     return createHtml("tr", {}, createHtml("td", {}, createHtml("code", {}, name), bar),
       ...[writes_per_second, reads_per_second].map((rate) => createHtml("td", {}, formatNumber(rate))));
   });
+}
+
+/** @type {(overview: Overview) => void} */
+export function renderHotKeys({ hot_keys, hot_tags, hides_keys }) {
+  const tagRows = createRateRows(hot_tags.slice(0, SHOWN_TAG_COUNT).map((tag) => ({ ...tag, name: `{${tag.tag}} in partition ${tag.partition}` })));
+  renderChildren("tags", ...(tagRows.length > 0 ? [createHeaderRow("hash tag", "writes/s", "reads/s"), ...tagRows] : []));
+  const rows = createRateRows(hot_keys);
   const placeholder = createHtml("tr", {}, createHtml("th", { colspan: 3 }, hides_keys ? "This user may not see the keys." : "No key stands out."));
   renderChildren("keys", ...(rows.length > 0 ? [createHeaderRow("key", "writes/s", "reads/s"), ...rows] : [placeholder]));
 }

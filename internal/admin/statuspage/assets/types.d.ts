@@ -10,6 +10,7 @@ interface Overview {
   sites: Site[];
   partitions: Partition[];
   hot_keys: HotKey[];
+  hot_tags: HotTag[];
   hides_keys: boolean;
   polled_node_count: number;
   unpolled_node_count: number;
@@ -55,6 +56,13 @@ interface Partition {
   severity: Severity;
   summary: string;
   writes: "commit" | "refused" | "unknown";
+}
+
+interface HotTag {
+  tag: string;
+  partition: number;
+  reads_per_second: number;
+  writes_per_second: number;
 }
 
 interface HotKey {
