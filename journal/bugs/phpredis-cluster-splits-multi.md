@@ -23,3 +23,5 @@ These were considered and not built:
 **Workaround.** Client addresses, or `onetrip_exec`, which is one command.
 
 **Test.** `clients.TestPhpredisClusterRunsNoPartOfAnInterruptedMulti`. Its case at a shard address is an expected failure.
+
+**Since then.** With [`shard_topology = "owners"`](../design/shard-topology.md), another master replies `-MOVED` to the stray command, unless it is the only one left. `clients.TestPhpredisClusterRunsNoPartOfAnInterruptedMultiAtOwners` shows it.
