@@ -142,7 +142,7 @@ func (r *Router) Run(ctx context.Context) {
 }
 
 // flushMessages sends what the links have queued: at once when the node is idle, and once each
-// flushInterval under load, so that one system call carries many operations.
+// flushInterval or batching delay under load, so that one system call carries many operations.
 func (r *Router) flushMessages(ctx context.Context) {
 	var links []*link
 	var message outgoingMessage
@@ -156,7 +156,7 @@ func (r *Router) flushMessages(ctx context.Context) {
 		}
 		if links = r.lockCore().takeDirtyLinks(links[:0]); len(links) > 0 {
 			// Coalescing lengthens the interval by half a poll interval on average.
-			nextFlushTime = time.Now().Add(r.flushInterval - fiber.PollInterval/2)
+			nextFlushTime = time.Now().Add(max(r.flushInterval, fiber.GetBatchingDelay()) - fiber.PollInterval/2)
 		}
 		for _, link := range links {
 			hasMore := true

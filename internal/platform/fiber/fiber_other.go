@@ -64,6 +64,9 @@ func MeasureBusyShare() float64 { return 0 }
 // SetBatchingInterval has no effect.
 func SetBatchingInterval(time.Duration) {}
 
+// GetBatchingDelay returns zero.
+func GetBatchingDelay() time.Duration { return 0 }
+
 // CountUndeliveredBytes returns 0, because only Linux reports the bytes that the peer has not acknowledged.
 func CountUndeliveredBytes(Socket) int { return 0 }
 

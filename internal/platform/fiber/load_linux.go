@@ -1,6 +1,9 @@
 package fiber
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// maxWakeDelay clips a late wake-up, so that one pause of an idle process does not count as load.
@@ -41,13 +44,15 @@ func MeasureBusyShare() float64 {
 	return s.load.measureBusyShare(s.readClockLocked())
 }
 
+// batchingDelay is the result of GetBatchingDelay.
+var batchingDelay atomic.Int64
+
 // SetBatchingInterval makes an otherwise idle scheduler poll about twice in interval, and at most once a PollInterval.
 func SetBatchingInterval(interval time.Duration) {
-	if getSimulatedThread != nil {
-		return
+	if getSimulatedThread == nil {
+		batchingDelay.Store(int64(interval / 2))
 	}
-	s := getScheduler()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.idlePollInterval = max(interval/2-PollInterval, PollInterval)
 }
+
+// GetBatchingDelay returns how long input or output may wait in order to share a system call and a packet.
+func GetBatchingDelay() time.Duration { return time.Duration(batchingDelay.Load()) }

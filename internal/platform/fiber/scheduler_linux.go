@@ -40,10 +40,8 @@ type scheduler struct {
 	// frequent, sockets cause no wake-up.
 	sleepSinceInput time.Duration
 	isInputFrequent bool
-	// idlePollInterval replaces PollInterval while no fiber is runnable. See SetBatchingInterval.
-	idlePollInterval time.Duration
-	load             loadMeter
-	runEndTime       time.Duration // of the latest run of a fiber
+	load            loadMeter
+	runEndTime      time.Duration // of the latest run of a fiber
 
 	// expectedWork is the sum of the expected durations of the runnable and running fibers.
 	expectedWork time.Duration
@@ -57,7 +55,7 @@ type scheduler struct {
 var getScheduler = sync.OnceValue(func() *scheduler {
 	s := &scheduler{
 		poller: newPoller(), watchdog: newWatchdog(), startTime: time.Now(), workerCount: 1,
-		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{}, idlePollInterval: PollInterval,
+		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{},
 	}
 	s.adoptProcessorCount()
 	s.hasWork.L, s.targetWorkerCount = &s.mutex, s.maxBusyWorkerCount
@@ -194,9 +192,10 @@ func (s *scheduler) runNextLocked(pool *coroutinePool) {
 // first waits, with the mutex unlocked.
 func (s *scheduler) pollLocked() {
 	now := s.readClockLocked()
-	moderationWindow := 5 * s.idlePollInterval / 2 // the longest sleep between two inputs that counts as frequent input
+	idlePollInterval := max(GetBatchingDelay()-PollInterval, PollInterval)
+	moderationWindow := 5 * idlePollInterval / 2 // the longest sleep between two inputs that counts as frequent input
 	isModerating := s.isInputFrequent && s.sleepSinceInput < moderationWindow
-	batchTime := s.pollTime + s.idlePollInterval
+	batchTime := s.pollTime + idlePollInterval
 	if !isModerating {
 		batchTime = max(batchTime, s.coalescedTimers.getEarliestDeadline())
 	}
