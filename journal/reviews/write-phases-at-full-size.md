@@ -59,3 +59,17 @@ What it shows:
 - **A slow machine does not catch up.** `mumbai-1` lost about a third of its time, fell behind in the preload, and needed 188 s for a snapshot. With carts, three more replicas were 14 to 27 s behind.
 - **With carts every replica lags by over 550 ms,** also on idle machines. The wait for order is 131 ms, and routing 137 ms, since a site that lacks one participant sends the whole cart elsewhere.
 - **The kernel's network and the tunnels take 17 to 25% of a machine, and 18% at a twentieth of the load.** That cost follows packets, not writes.
+
+## The first trial of the new flow control
+
+21 machines of 4 cores, three a site, with 4 million keys and three fifths of the rates. One run of 25 s for each case, first with an early build of the window and of redirection, and then with 9454aab4.
+The second run lost more time: 7 to 11% on average against 1 to 6%, and up to 67% against 30%. In two of its cases, one and two generators missed the start, so its load was lower. The cluster used 15 core-hours.
+
+| Case | New: refused; floors, mean / p99 | Old |
+| --- | --- | --- |
+| Client addresses | None; 1.46 / 3.67 | 0.4%, half of them `-NOQUORUM`; 2.50 / 19.5, with six generators |
+| Owners, a tenth of carts | 17%, with 367 `-NOQUORUM`; 4.62 / 14.1 | 20%, with 530; 4.50 / 14.6 |
+| Owners, twice the rates | 21%; 2.19 / 7.0; 146,000 writes/s | 23%; 1.92 / 6.95; 103,000 writes/s, with five generators |
+
+It did not collapse. With carts, every replica lagged by over 465 ms and a write waited 110 to 135 ms for its order, even where the replica's own backlog was 4 ms: flow control cannot remove the convoy.
+At twice the rates, nodes saturated at about 56,000 executions a second. The planner switched schemes two or three times in 17 s, after noise in the stalls.
