@@ -145,6 +145,17 @@ func (f *rowFile) readBytes(e extent, buffer *[]byte) ([]byte, error) {
 	return content, err
 }
 
+// prefetchBytes asks the kernel to read e into its page cache, and does not wait for that. The later read reports any error.
+func (f *rowFile) prefetchBytes(e extent) {
+	handle, isShared, err := f.openHandle()
+	if err != nil {
+		return
+	}
+	if _ = handle.Prefetch(int64(e.offset), int64(e.size)); !isShared {
+		_ = handle.Close()
+	}
+}
+
 // verifyBytes returns content, which was read at offset, without its checksum.
 func (f *rowFile) verifyBytes(content []byte, offset uint32) ([]byte, error) {
 	size := len(content) - crc32.Size

@@ -2,6 +2,7 @@ package sortedrun
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
@@ -12,6 +13,8 @@ type Reader struct {
 	// Layers, oldest first, has those in files before those in memory.
 	Layers      []*Layer
 	fileCursors []cursor // parallel to the first layers
+	// prefetchedBlock is the last one of PrefetchRow, which neighboring keys share.
+	prefetchedBlock *fence
 }
 
 // Close frees the blocks.
@@ -41,6 +44,26 @@ func (r *Reader) FindRow(key []byte) (row Row, isFound bool, err error) {
 		}
 	}
 	return row, isFound, err
+}
+
+// PrefetchRow starts the reads from disk that FindRow will probably need for key, and does not wait for them.
+// One goroutine can thus keep many reads in flight.
+func (r *Reader) PrefetchRow(key []byte) {
+	hash := hashKey(key)
+	bits := hash.getBits()
+	for _, l := range slices.Backward(r.Layers) {
+		runs := l.skipRunsBelow(key)
+		if l.isInMemory() || len(runs) == 0 || bytes.Compare(key, l.from) < 0 || runs[0].getFilter().excludesHash(hash, bits) {
+			continue
+		}
+		if block := &runs[0].fences[runs[0].findBlock(key)]; block != r.prefetchedBlock {
+			runs[0].file.prefetchBytes(block.extent)
+			r.prefetchedBlock = block
+		}
+		if len(runs[0].getFilter()) > 0 { // The run almost certainly has key.
+			return
+		}
+	}
 }
 
 // searchLayer sets row if the first of runs, which are those of Layers[index], has key.

@@ -8,6 +8,9 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
+// readAheadCount is the queue depth of GetMany. A disk reads five to twenty times as many rows at that depth as at 1.
+const readAheadCount = 64
+
 // rowReader reads single rows of a snapshot. It must end with Close.
 type rowReader struct {
 	sortedrun.Reader
@@ -40,6 +43,19 @@ func (r *rowReader) readRow(key string) (value []byte, exists bool) {
 	return bytes.Clone(value), exists
 }
 
+// prefetchAhead precedes the read of keys[index], and keeps those of the next readAheadCount keys in flight.
+func (r *rowReader) prefetchAhead(keys []string, index int) {
+	start := index + readAheadCount
+	if index == 0 {
+		start = 1
+	}
+	for ahead := start; ahead <= index+readAheadCount && ahead < len(keys); ahead++ {
+		if !isCompactToken(keys[ahead]) {
+			r.PrefetchRow([]byte(keys[ahead]))
+		}
+	}
+}
+
 // measureRow returns the sortedrun.MeasureRow of key, or 0 if it is absent.
 func (r *rowReader) measureRow(key string) uint32 {
 	r.snapshot.generation.store.diskReadCount.Add(1)
@@ -62,6 +78,7 @@ func (s *fileStore) GetMany(keys []string, visit func(index int, value []byte, e
 	reader, fillBytes := s.acquireSnapshot().newRowReader(), 0
 	defer reader.Close()
 	for index, key := range keys {
+		reader.prefetchAhead(keys, index)
 		value, exists := reader.readRow(key)
 		if fillBytes += len(value); exists && fillBytes <= maxFillBytes && !isIndexKey(s, key) {
 			fill.rows = append(fill.rows, Write{Key: strings.Clone(key), Value: bytes.Clone(value)})
