@@ -3,6 +3,7 @@ package fingerprint
 
 import (
 	"hash/maphash"
+	"slices"
 	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -33,8 +34,8 @@ const SignificantBits Hash = (1<<shardBits-1)<<(64-shardBits) | (1<<32 - 1)
 
 var ownerSeed = maphash.MakeSeed()
 
-// HashDeclaredKey returns the Hash of the record that key declares.
-func HashDeclaredKey(key order.KeyHash) Hash {
+// hashDeclaredKey returns the Hash of the record that key declares.
+func hashDeclaredKey(key order.KeyHash) Hash {
 	return Hash(maphash.Comparable(ownerSeed, key))
 }
 
@@ -43,7 +44,7 @@ func HashOwner(storageKey []byte) Hash {
 	if len(storageKey) >= rowformat.RecordPrefixBytes && storageKey[0] == rowformat.RowRecord {
 		storageKey = rowformat.GetClientKey(storageKey)
 	}
-	return HashDeclaredKey(order.HashKey(storageKey))
+	return hashDeclaredKey(order.HashKey(storageKey))
 }
 
 func (h Hash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
@@ -164,6 +165,21 @@ func (s *Set) ContainsHash(hash Hash) bool {
 // ContainsKey is ContainsHash for the HashOwner of key.
 func (s *Set) ContainsKey(key []byte) bool {
 	return s.count > 0 && s.ContainsHash(HashOwner(key))
+}
+
+// ContainsAnyRecord is ContainsHash for the records that keys declare, whose cache misses overlap.
+func (s *Set) ContainsAnyRecord(keys []order.KeyHash) bool {
+	var hashes [64]Hash
+	for group := range slices.Chunk(keys, len(hashes)) {
+		for index, key := range group {
+			hashes[index] = hashDeclaredKey(key)
+			s.PrefetchSlot(hashes[index])
+		}
+		if slices.ContainsFunc(hashes[:len(group)], s.ContainsHash) {
+			return true
+		}
+	}
+	return false
 }
 
 // PrefetchSlot starts to load the cache line of hash.

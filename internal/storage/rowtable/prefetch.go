@@ -38,16 +38,10 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []by
 
 // MayHaveEvicted reports false only if Get knows every record that keys declare. It reads only fingerprints.
 func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
-	var hashes [prefetchCount]fingerprint.Hash
 	isFound := !t.hasAllKeys.Load()
 	for ; len(keys) > 0 && !isFound; keys = keys[min(len(keys), prefetchCount):] {
-		group := hashes[:min(len(keys), prefetchCount)]
 		t.Readers.Lock()
-		for index := range group {
-			group[index] = fingerprint.HashDeclaredKey(keys[index])
-			t.evicted.PrefetchSlot(group[index])
-		}
-		isFound = slices.ContainsFunc(group, t.evicted.ContainsHash)
+		isFound = t.evicted.ContainsAnyRecord(keys[:min(len(keys), prefetchCount)])
 		t.Readers.Unlock()
 	}
 	return isFound

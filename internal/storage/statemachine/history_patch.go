@@ -7,9 +7,9 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// reduceToPatch makes recorded, the change with number, omit the first and last bytes of a long string that the
+// reduceToPatch makes recorded omit the first and last bytes of a long string that the
 // previous version of its row has too. Small overwrites are thus recorded in linear space. It does not read the disk.
-func (m *Machine) reduceToPatch(recorded *changehistory.RowChange, number changeNumber) {
+func reduceToPatch(recorded *changehistory.RowChange, findPreviousRow func() []byte) {
 	if recorded.LargeValue != nil {
 		return
 	}
@@ -17,7 +17,7 @@ func (m *Machine) reduceToPatch(recorded *changehistory.RowChange, number change
 	if !isLong {
 		return
 	}
-	previous, _ := decodeLongString(rowformat.Row{StorageKey: recorded.StorageKey, Value: m.findPreviousRow(number)})
+	previous, _ := decodeLongString(rowformat.Row{StorageKey: recorded.StorageKey, Value: findPreviousRow()})
 	headLength := countEqualBytes(previous.Value, current.Value, func(text []byte, start, end int) []byte { return text[start:end] })
 	changed := current.Value[headLength:]
 	tailLength := countEqualBytes(previous.Value[headLength:], changed, func(text []byte, start, end int) []byte { return text[len(text)-end : len(text)-start] })

@@ -2,6 +2,7 @@ package versiontable
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -25,6 +26,8 @@ const (
 	reservedSegmentCount = 4
 	// appendPrefetchDistance is how many bytes ahead a tail prefetches.
 	appendPrefetchDistance = 512
+	// typicalVersionSize bytes of a version are prefetched before its size is known.
+	typicalVersionSize = 96
 )
 
 // address locates a version: a segment number, from 1, and an offset in units of versionAlignment.
@@ -45,7 +48,7 @@ const (
 	segmentDrained
 )
 
-// segment needs the table's mutex, except that the writer owns usedBytes and the positions of its open ones.
+// segment needs the table's mutex, except that the writer owns usedBytes, sharedVersions and the positions of its open ones.
 type segment struct {
 	offheap.Mapping
 	number   int
@@ -59,6 +62,8 @@ type segment struct {
 	minPosition, maxPosition order.Position
 	// maxSuccessor is the highest position of a version whose previous one is in the segment.
 	maxSuccessor order.Position
+	// sharedVersions are its keys in arena.sharedValues.
+	sharedVersions []unsafe.Pointer
 }
 
 func (s *segment) getAddress(offset int) address {
@@ -106,7 +111,7 @@ func (t *tail) allocateVersion(size int) (address, *version) {
 	return target, (*version)(unsafe.Pointer(&memory[0]))
 }
 
-// arena has the segments. Its methods need the table's mutex, except for getVersion and the writer's use of tails.
+// arena has the segments. Its methods need the table's mutex, except for those that read versions and the writer's use of tails.
 type arena struct {
 	// bases has the memory of each segment. An element changes only while no address of its segment is in use.
 	bases    *[maxSegmentCount]unsafe.Pointer
@@ -114,6 +119,10 @@ type arena struct {
 	// tails receive the versions of Set, by class. copyTail receives copies of stored rows.
 	tails    [classCount]tail
 	copyTail tail
+	// sharedTail receives the versions of SetShared, and sharedValues maps each to its Value.Shared.
+	sharedTail   tail
+	sharedValues sync.Map
+	join         func(Value) []byte
 
 	freeNumbers []int
 	// spare is unused memory, oldest first. Its first idleSpareCount elements have been unused since the last takeIdleSpares.
@@ -129,7 +138,8 @@ type arena struct {
 	unmapMemory func(offheap.Mapping)
 }
 
-func (a *arena) initialize() {
+func (a *arena) initialize(join func(Value) []byte) {
+	a.join = join
 	a.bases, a.segments, a.segmentSize = new([maxSegmentCount]unsafe.Pointer), []*segment{nil}, minSegmentSize
 	a.mapMemory, a.unmapMemory = offheap.Map, offheap.Mapping.Unmap
 }
@@ -183,6 +193,9 @@ func (a *arena) usesHugePages() bool {
 
 // freeSegment needs a segment that nothing refers to.
 func (a *arena) freeSegment(s *segment) {
+	for _, v := range s.sharedVersions {
+		a.sharedValues.Delete(v)
+	}
 	a.segments[s.number], a.bases[s.number] = nil, nil
 	if a.freeNumbers = append(a.freeNumbers, s.number); len(s.Memory) == a.segmentSize {
 		a.spare = append(a.spare, s.Mapping)
@@ -234,6 +247,13 @@ func (t *Table) unmapSparesLocked() {
 }
 
 func (a *arena) prefetchVersion(source address) {
-	const typicalVersionSize = 96
 	cacheline.PrefetchBytes(unsafe.Pointer(a.getVersion(source)), typicalVersionSize)
+}
+
+// prefetchRest follows prefetchVersion, and loads up to appendPrefetchDistance bytes of the version.
+func (a *arena) prefetchRest(source address) {
+	v := a.getVersion(source)
+	if size := v.getKeyLength() + int(v.valueLength) + headerSize; size > typicalVersionSize {
+		cacheline.PrefetchBytes(unsafe.Add(unsafe.Pointer(v), typicalVersionSize), uintptr(min(size, appendPrefetchDistance)-typicalVersionSize))
+	}
 }

@@ -13,19 +13,24 @@ const (
 	// A radix sort takes up to maxDigitBits in each pass, and leaves groups of maxInsertionSortCount to an insertion sort.
 	maxDigitBits, maxInsertionSortCount = 11, 24
 	// changePrefetchDistance is how many changes ahead a pass prefetches their versions.
-	changePrefetchDistance = 16
+	changePrefetchDistance = 24
 )
 
 // prefix is the first prefixSize bytes of a key, padded with zeros, as big-endian numbers. Only keys with equal prefixes need a comparison.
 type prefix [2]uint64
 
-func getPrefix(key []byte) prefix {
+func getPrefix(key []byte) (p prefix) {
+	p[0], p[1] = getPrefixWords(key)
+	return p
+}
+
+func getPrefixWords(key []byte) (high, low uint64) {
 	if len(key) < prefixSize {
 		var padded [prefixSize]byte
 		copy(padded[:], key)
 		key = padded[:]
 	}
-	return prefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+	return binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])
 }
 
 func (p *prefix) isBefore(other *prefix) bool {
@@ -38,10 +43,6 @@ type change struct {
 	address address
 	// replacedSize is that of sortedrun.Row, or sortedrun.UnknownSize.
 	replacedSize uint32
-}
-
-func newChange(key []byte, target address, replacedSize uint32) change {
-	return change{getPrefix(key), target, replacedSize}
 }
 
 func (a *arena) getKey(c *change) []byte { return a.getVersion(c.address).getKey() }

@@ -32,11 +32,15 @@ type pendingChanges struct {
 	longBytes   int // of executions and current
 }
 
-func (p *pendingChanges) addChange(c change, byteCount int) {
+func (p *pendingChanges) addChange(key []byte, target address, replacedSize uint32, byteCount int) {
 	if !p.checkpoint.IsBefore(p.current.position) {
 		failInvariant("a write at %v is not above the checkpoint at %v", p.current.position, p.checkpoint)
 	}
-	p.changes, p.changeCount = append(p.changes, c), p.changeCount+1
+	p.changes, p.changeCount = slices.Grow(p.changes, 1)[:len(p.changes)+1], p.changeCount+1
+	// A composite literal would be built on the stack and copied, which stalls the processor.
+	c := &p.changes[len(p.changes)-1]
+	c.prefix[0], c.prefix[1] = getPrefixWords(key)
+	c.address, c.replacedSize = target, replacedSize
 	p.current.end, p.current.byteCount = len(p.changes), p.current.byteCount+byteCount
 	if byteCount >= longVersionBytes {
 		p.current.longBytes, p.longBytes = p.current.longBytes+byteCount, p.longBytes+byteCount
@@ -117,22 +121,23 @@ func (p *pendingChanges) removeGaps() {
 // Change is a write above the last checkpoint. Its slices alias the table until ReleaseValues or Checkpoint.
 type Change struct {
 	// Position is that of the proposal, which is at or below the last checkpoint if the proposal was suspended.
-	Position   order.Position
-	Key, Value []byte
-	Exists     bool
+	Position order.Position
+	Key      []byte
+	Value    Value
+	Exists   bool
 
 	table   *Table
 	version *version
 }
 
 // GetPrevious returns the state of the row that the change replaced.
-func (c *Change) GetPrevious() ([]byte, Status) {
+func (c *Change) GetPrevious() (Value, Status) {
 	if !c.version.hasOrigin() {
-		return nil, Unknown
+		return Value{}, Unknown
 	}
 	_, previous := c.version.getOrigin()
 	v, status := c.table.arena.findPrevious(previous)
-	return v.getValueIf(status), status
+	return c.table.arena.getValue(v, status), status
 }
 
 // VisitPending visits, in execution order and until visit returns false, the changes in keys that a checkpoint at through would move.
@@ -151,7 +156,7 @@ func (t *Table) VisitPending(through order.Position, keys KeyRange, visit func(*
 				continue
 			}
 			v := t.arena.getVersion(c.address)
-			visited.Position, visited.Key, visited.Value, visited.Exists, visited.version = e.proposalPosition, v.getKey(), v.getValue(), v.exists(), v
+			visited.Position, visited.Key, visited.Value, visited.Exists, visited.version = e.proposalPosition, v.getKey(), t.arena.getValue(v, v.getStatus()), v.exists(), v
 			if !visit(&visited) {
 				return keyCountDelta
 			}

@@ -5,14 +5,17 @@ import (
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/fingerprint"
 )
 
 const (
 	// Flushed segments are compacted while their live bytes are less than this many times their dead ones. At the size
-	// limit the table copies more to avoid its first eviction, and less after it.
-	liveToDeadRatio, liveToDeadRatioBeforeEviction, liveToDeadRatioAfterEviction = 8, 16, 4
+	// limit the table copies more to avoid its first eviction.
+	liveToDeadRatio, liveToDeadRatioBeforeEviction = 4, 16
 	// maxDrainedBytes ends a group of versions that the cleaner handles under the mutex.
 	maxDrainedBytes = 16 << 10
+	// drainPrefetchDistance is how many bytes ahead the cleaner prefetches its segment.
+	drainPrefetchDistance = 2 << 10
 )
 
 // retention selects the live rows of a segment that are moved. The others are evicted.
@@ -35,13 +38,13 @@ type retiredSegments struct {
 }
 
 // SetLimit bounds the flushed segments, the index and the fingerprints together, from the next Clean on. Unflushed versions do
-// not count. The fingerprints are dropped above fingerprintLimitBytes.
+// not count. The fingerprints are dropped at fingerprintLimitBytes.
 func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.limitBytes, t.keys.limitBytes = min(limitBytes, maxLimitBytes), fingerprintLimitBytes
 	segmentSize := min(max(limitBytes/segmentsPerLimit, minSegmentSize), maxSegmentSize)
-	if t.arena.segmentSize = int(segmentSize) &^ (minSegmentSize - 1); t.keys.evicted.GetSize() > fingerprintLimitBytes {
+	if t.arena.segmentSize = int(segmentSize) &^ (minSegmentSize - 1); t.keys.evicted.GetSize() >= fingerprintLimitBytes {
 		t.keys.dropKeysLocked()
 	}
 }
@@ -79,7 +82,7 @@ func (t *Table) selectVictim() (*segment, retention) {
 		if s == nil || s.state != segmentSealed || s.hasChangeAbove(flushed) {
 			continue
 		}
-		if s.liveBytes == 0 {
+		if s.liveBytes == 0 || len(s.sharedVersions) > 0 {
 			return s, retainAll
 		}
 		sizeBytes, liveBytes, deadBytes = sizeBytes+int64(len(s.Memory)), liveBytes+int64(s.liveBytes), deadBytes+int64(s.usedBytes-s.liveBytes)
@@ -94,8 +97,6 @@ func (t *Table) selectVictim() (*segment, retention) {
 	isAtLimit, ratio := sizeBytes+t.countIndexBytesLocked() > t.limitBytes && sizeBytes > t.limitBytes/4, int64(liveToDeadRatio)
 	if isAtLimit && t.IsComplete() {
 		ratio = liveToDeadRatioBeforeEviction
-	} else if isAtLimit {
-		ratio = liveToDeadRatioAfterEviction
 	}
 	switch {
 	case deadBytes*ratio > liveBytes:
@@ -112,17 +113,26 @@ func (t *Table) drainSegment(victim *segment, policy retention) {
 	var addresses [prefetchCount]address
 	for offset := 0; offset < victim.usedBytes && victim.hasSlots; {
 		count := 0
-		for end := min(victim.usedBytes, offset+maxDrainedBytes); offset < end && count < prefetchCount; count++ {
+		for byteCount := 0; offset < victim.usedBytes && count < prefetchCount && byteCount < maxDrainedBytes; {
 			addresses[count] = victim.getAddress(offset)
 			v := t.arena.getVersion(addresses[count])
 			size := v.getSize()
-			if ahead := victim.Memory[min(offset+2*appendPrefetchDistance, victim.usedBytes):victim.usedBytes]; len(ahead) > size {
+			if ahead := victim.Memory[min(offset+drainPrefetchDistance, victim.usedBytes):victim.usedBytes]; len(ahead) > size {
 				cacheline.PrefetchSlice(ahead[:size])
 			}
-			tags[count], offset = getTag(t.hashKey(v.getKey())), offset+size
-			t.index.prefetchBucket(tags[count])
+			if offset += size; !v.isReplaced() {
+				tags[count] = getTag(t.hashKey(v.getKey()))
+				t.getIndex(v.getKey()).prefetchBucket(tags[count])
+				count, byteCount = count+1, byteCount+size
+			}
+		}
+		for index := range count {
+			t.getIndex(t.arena.getVersion(addresses[index]).getKey()).prefetchOverflow(tags[index])
 		}
 		t.mutex.Lock()
+		for index := 0; index < count && policy != retainAll; index++ {
+			t.keys.evicted.PrefetchSlot(fingerprint.HashOwner(t.arena.getVersion(addresses[index]).getKey()))
+		}
 		for index := range count {
 			t.drainVersionLocked(tags[index], addresses[index], policy)
 		}
@@ -137,24 +147,35 @@ func (t *Table) drainSegment(victim *segment, policy retention) {
 	t.retired.hasSegments.Store(true)
 }
 
+// drainVersionLocked releases the mutex to join a shared value.
 func (t *Table) drainVersionLocked(tag tag, source address, policy retention) {
-	location, probeCount := t.index.findAddress(tag, source)
-	if location == nil {
+	v := t.arena.getVersion(source)
+	index := t.getIndex(v.getKey())
+	location, probeCount := index.findAddress(tag, source)
+	if location.bucket == nil {
 		return
 	}
-	v, s := t.arena.getVersion(source), slot(location.Load())
-	liveBytes := t.countLiveBytes(v)
+	value := v.getValue()
+	if v.isShared() {
+		t.mutex.Unlock()
+		value = t.arena.joinValue(v, Present)
+		t.mutex.Lock()
+		if location, probeCount = index.findAddress(tag, source); location.bucket == nil {
+			return
+		}
+	}
+	s, liveBytes := slot(location.getSlot().Load()), t.countLiveBytes(v)
 	t.arena.addLiveBytes(source, -liveBytes)
 	switch {
 	case liveBytes == 0:
-		t.index.removeSlot(tag, location, probeCount)
+		index.removeSlot(tag, location, probeCount)
 	case policy == retainAll:
-		location.Store(uint64(s.replaceAddress(t.appendCopyLocked(v.getKey(), v.getValue(), true))))
+		location.getSlot().Store(uint64(s.replaceAddress(t.appendCopyLocked(v.getKey(), value, true))))
 	case policy == retainUsed && s&usedBit != 0:
-		location.Store(uint64(newSlot(tag, t.appendCopyLocked(v.getKey(), v.getValue(), true))))
+		location.getSlot().Store(uint64(newSlot(tag, t.appendCopyLocked(v.getKey(), value, true))))
 	default:
-		t.keys.addEvictedLocked(v.getKey())
-		t.index.removeSlot(tag, location, probeCount)
+		t.addEvictedLocked(tag, v.getKey())
+		index.removeSlot(tag, location, probeCount)
 	}
 }
 
@@ -169,6 +190,7 @@ func (t *Table) ReleaseValues() {
 func (t *Table) reclaimSegments() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.arena.sealSharedTailLocked(t.published.Load().flushed)
 	r := &t.retired
 	if t.freeAwaitingLocked(); len(r.awaiting) == 0 {
 		published := t.published.Load().position

@@ -135,7 +135,11 @@ func (s *stressTest) runWriter(random *rand.Rand, batches chan<- stressBatch) {
 			k = &s.keys[keyCount]
 		}
 		s.checkValue("Get", k, s.getRow(k.key), k.lastWritten.Load(), k.lastWritten.Load())
-		s.setRow(k.key, rowState{k.formatValue(timestamp), true})
+		if value := []byte(k.formatValue(timestamp)); k.key[0] == cachedKind && timestamp%5 == 0 {
+			s.SetShared(s.nameRow(k.key), Value{value[:1], value[1:]})
+		} else {
+			s.Set(s.nameRow(k.key), value, true)
+		}
 		if k.lastWritten.Store(int64(timestamp)); isNew {
 			s.keyCount.Add(1)
 		}
@@ -176,8 +180,8 @@ func TestConcurrentReadersSeeCurrentVersions(t *testing.T) {
 			close(batches)
 			s.isDone.Store(true)
 			workers.Wait()
-			if s.checkAccounting(); s.index.splitCount.Load() == 0 || s.readers.phase.Load() == 0 || s.IsComplete() != (name == "resident") {
-				t.Errorf("the load caused %d splits and %d grace periods, and IsComplete is %v", s.index.splitCount.Load(), s.readers.phase.Load(), s.IsComplete())
+			if s.checkAccounting(); s.indexes[Cached].splitCount.Load() == 0 || s.readers.phase.Load() == 0 || s.IsComplete() != (name == "resident") {
+				t.Errorf("the load caused %d splits and %d grace periods, and IsComplete is %v", s.indexes[Cached].splitCount.Load(), s.readers.phase.Load(), s.IsComplete())
 			}
 			s.Close()
 			s.waitUntilUnmapped()

@@ -1,7 +1,6 @@
 package versiontable
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -13,11 +12,11 @@ import (
 // keyCoverage tells whether the stored rows can have a key of class Cached that has no slot.
 // A change needs the table's mutex, and then lock. Either is enough to read it.
 type keyCoverage struct {
-	// completeness is odd while every stored key has a slot. It rises with each change of that.
-	completeness atomic.Uint64
-	lock         spinlock.WriterLock
-	hasAllKeys   bool // see invariant 3
-	evicted      fingerprint.Set
+	// isLoaded is set for good by MarkComplete. isComplete holds while every stored key has a slot.
+	isLoaded, isComplete atomic.Bool
+	lock                 spinlock.WriterLock
+	hasAllKeys           bool // see invariant 3
+	evicted              fingerprint.Set
 	// filter is nil, or has the keys that were stored when the table was new.
 	filter *fingerprint.Filter
 	// Fingerprints above limitBytes are dropped, and the table is then only a cache.
@@ -25,24 +24,29 @@ type keyCoverage struct {
 	hasDroppedKeys bool
 }
 
-func isComplete(completeness uint64) bool { return completeness%2 == 1 }
-
-// isAbsentLocked needs a key without a slot.
-func (k *keyCoverage) isAbsentLocked(key []byte) bool {
+// excludesKey needs a key without a slot.
+func (k *keyCoverage) excludesKey(key []byte) bool {
 	isCovered := k.hasAllKeys || k.filter != nil && k.filter.ExcludesHash(fingerprint.HashOwner(key))
 	return isCovered && !k.evicted.ContainsKey(key)
+}
+
+// isAbsentLocked takes the result of a search that found no slot for key.
+func (t *Table) isAbsentLocked(key []byte, mayBeEvicted bool) bool {
+	return t.keys.isLoaded.Load() && !mayBeEvicted || t.keys.excludesKey(key)
 }
 
 // publishLocked ends a change.
 func (k *keyCoverage) publishLocked() {
 	k.lock.AdmitReaders()
-	if isComplete(k.completeness.Load()) != (k.hasAllKeys && k.evicted.GetCount() == 0) {
-		k.completeness.Add(1)
+	if isComplete := k.hasAllKeys && k.evicted.GetCount() == 0; isComplete != k.isComplete.Load() {
+		k.isComplete.Store(isComplete)
 	}
 }
 
 // addEvictedLocked precedes the removal of the slot of key.
-func (k *keyCoverage) addEvictedLocked(key []byte) {
+func (t *Table) addEvictedLocked(tag tag, key []byte) {
+	k := &t.keys
+	t.indexes[Cached].markEvicted(tag)
 	if k.evicted.GetSize() > k.limitBytes {
 		k.dropKeysLocked()
 	}
@@ -80,24 +84,24 @@ func (k *keyCoverage) dropKeysLocked() {
 func (t *Table) findAmongEvicted(row *rowkey.Lookup) (*version, Status) {
 	t.keys.lock.Readers.Lock()
 	defer t.keys.lock.Readers.Unlock()
-	if _, _, v := t.index.findKey(getTag(row.Hash), row.Key); v != nil {
+	if _, _, v, _ := t.indexes[Cached].findKey(getTag(row.Hash), row.Key); v != nil {
 		return v, v.getStatus()
 	}
-	if t.keys.isAbsentLocked(row.Key) {
+	if t.keys.excludesKey(row.Key) {
 		return nil, Absent
 	}
 	return nil, Unknown
 }
 
 // IsComplete reports whether point reads know every key of class Cached.
-func (t *Table) IsComplete() bool { return isComplete(t.keys.completeness.Load()) }
+func (t *Table) IsComplete() bool { return t.keys.isComplete.Load() }
 
 // MayHaveEvicted reports false only if point reads know every record that keys declare.
 func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
 	k := &t.keys
 	k.lock.Readers.Lock()
 	defer k.lock.Readers.Unlock()
-	return !k.hasAllKeys || slices.ContainsFunc(keys, func(key order.KeyHash) bool { return k.evicted.ContainsHash(fingerprint.HashDeclaredKey(key)) })
+	return !k.hasAllKeys || k.evicted.ContainsAnyRecord(keys)
 }
 
 // SetFilter takes ownership of filter, which has every stored key. It lets a new table answer for absent keys before MarkComplete.
@@ -112,6 +116,7 @@ func (t *Table) MarkComplete() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.keys.replaceFilterLocked(nil, !t.keys.hasDroppedKeys)
+	t.keys.isLoaded.Store(true)
 }
 
 // HasDroppedKeys reports whether the fingerprints have outgrown their limit, or the table is closed. It then never has all keys.

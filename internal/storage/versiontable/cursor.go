@@ -2,7 +2,6 @@ package versiontable
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
@@ -69,6 +68,7 @@ func (c *Cursor) takeChange() *change {
 	taken := &first.changes[0]
 	if len(first.changes) > changePrefetchDistance {
 		c.arena.prefetchVersion(first.changes[changePrefetchDistance].address)
+		c.arena.prefetchRest(first.changes[changePrefetchDistance/2].address)
 	}
 	if first.changes = first.changes[1:]; len(first.changes) == 0 {
 		last := len(c.runs) - 1
@@ -89,7 +89,7 @@ func (c *Cursor) Advance() bool {
 		last = c.takeChange()
 	}
 	v := c.arena.getVersion(last.address)
-	c.Row.Key, c.Row.Value, c.Row.IsDeleted, c.Row.ReplacedSize = v.getKey(), v.getValue(), !v.exists(), first.replacedSize
+	c.Row.Key, c.Row.Value, c.Row.IsDeleted, c.Row.ReplacedSize = v.getKey(), c.arena.joinValue(v, v.getStatus()), !v.exists(), first.replacedSize
 	return true
 }
 
@@ -103,16 +103,19 @@ type MergedRun struct {
 // LoadView replaces the content of r, which is then valid until v is closed.
 func (r *MergedRun) LoadView(v *View) {
 	const maxExcess = 4 // of the capacity over the need, beyond which the buffers are dropped
+	maxCount := 0
+	for _, b := range v.batches {
+		maxCount += b.publishedCount
+	}
+	if len(r.scratch) < maxCount || len(r.scratch) > maxExcess*maxCount {
+		r.changes, r.scratch = make([]change, maxCount+maxCount/8), make([]change, maxCount+maxCount/8)
+	}
 	r.arena, r.changes = &v.table.arena, r.changes[:0]
 	for _, b := range v.batches {
 		b.mutex.Lock()
 		r.changes = append(r.changes, b.changes...)
 		b.mutex.Unlock()
 	}
-	if cap(r.changes) > maxExcess*len(r.changes) {
-		r.changes, r.scratch = slices.Clone(r.changes), nil
-	}
-	r.scratch = slices.Grow(r.scratch[:0], len(r.changes))[:len(r.changes)]
 	r.changes = r.arena.sortChanges(r.changes, r.scratch)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
@@ -13,13 +14,13 @@ type Ticket struct{ flushed order.Position }
 // GetTicket precedes the reads of stored rows whose results go to CacheRows or LoadRows.
 func (t *Table) GetTicket() Ticket { return Ticket{t.published.Load().flushed} }
 
-// CacheRows adds the stored state of each row that has no slot, whether it exists or not. It omits Unindexed rows, and those
+// CacheRows adds the stored state of each row that has no slot, whether it exists or not. No row may be Unindexed. It omits those
 // that are larger than a segment. Clean then enforces the limit.
 //
 // It stops and reports false once a flush has finished after the ticket, because a later version of a row may then have left the table.
 func (t *Table) CacheRows(ticket Ticket, rows []rowkey.Lookup) (isAccepted bool) {
 	return t.visitMissingRows(ticket, rows, func(row *rowkey.Lookup) {
-		if t.getClass(row.Key) != Unindexed && t.insertCopyLocked(row) && row.Exists && t.getClass(row.Key) == Cached {
+		if t.insertCopyLocked(row) && row.Exists && t.getClass(row.Key) == Cached {
 			t.keys.removeEvictedLocked(row.Key)
 		}
 	})
@@ -29,7 +30,7 @@ func (t *Table) CacheRows(ticket Ticket, rows []rowkey.Lookup) (isAccepted bool)
 func (t *Table) LoadRows(ticket Ticket, rows []rowkey.Lookup) (isAccepted bool) {
 	return t.visitMissingRows(ticket, rows, func(row *rowkey.Lookup) {
 		if t.arena.liveBytes+t.countIndexBytesLocked() >= t.limitBytes-t.limitBytes/segmentsPerLimit || !t.insertCopyLocked(row) {
-			t.keys.addEvictedLocked(row.Key)
+			t.addEvictedLocked(getTag(row.Hash), row.Key)
 		}
 	})
 }
@@ -38,12 +39,12 @@ func (t *Table) LoadRows(ticket Ticket, rows []rowkey.Lookup) (isAccepted bool) 
 func (t *Table) visitMissingRows(ticket Ticket, rows []rowkey.Lookup, visit func(*rowkey.Lookup)) (isAccepted bool) {
 	for group := range slices.Chunk(rows, prefetchCount) {
 		for index := range group {
-			t.index.prefetchBucket(getTag(group[index].Hash))
+			t.getIndex(group[index].Key).prefetchBucket(getTag(group[index].Hash))
 		}
 		t.mutex.Lock()
 		isAccepted = ticket == t.GetTicket() && !t.readers.isClosed.Load()
 		for index := 0; index < len(group) && isAccepted; index++ {
-			if _, _, v := t.index.findKey(getTag(group[index].Hash), group[index].Key); v == nil {
+			if _, _, v, _ := t.getIndex(group[index].Key).findKey(getTag(group[index].Hash), group[index].Key); v == nil {
 				visit(&group[index])
 			}
 		}
@@ -58,7 +59,7 @@ func (t *Table) insertCopyLocked(row *rowkey.Lookup) (isInserted bool) {
 	if computeVersionSize(len(row.Key), len(row.Value), false) > t.arena.segmentSize {
 		return false
 	}
-	t.index.insertSlot(newSlot(getTag(row.Hash), t.appendCopyLocked(row.Key, row.Value, row.Exists)))
+	t.getIndex(row.Key).insertSlot(newSlot(getTag(row.Hash), t.appendCopyLocked(row.Key, row.Value, row.Exists)))
 	return true
 }
 
@@ -69,7 +70,7 @@ func (t *Table) appendCopyLocked(key, value []byte, exists bool) address {
 		t.arena.openSegment(tail, size, true)
 	}
 	target, v := tail.allocateVersion(size)
-	v.initialize(key, value, exists, false)
+	v.initialize(key, value, codec.SelectFlag(exists, existsFlag))
 	t.arena.addLiveBytes(target, t.countLiveBytes(v))
 	return target
 }

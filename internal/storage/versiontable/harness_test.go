@@ -3,6 +3,7 @@ package versiontable
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,7 +34,7 @@ type testTable struct {
 }
 
 func newTestTable(t testing.TB, limitBytes int64) *testTable {
-	var options Options
+	options := Options{Join: joinValue}
 	options.Classes[transientKind], options.Classes[unindexedKind] = Transient, Unindexed
 	table := &testTable{Table: New(options), t: t, stored: map[string]string{}}
 	table.arena.mapMemory = func(size int, _ bool) offheap.Mapping {
@@ -47,6 +48,8 @@ func newTestTable(t testing.TB, limitBytes int64) *testTable {
 	table.SetLimit(limitBytes, 1<<30)
 	return table
 }
+
+func joinValue(value Value) []byte { return slices.Concat(value.Head, value.Shared) }
 
 func newCompleteTable(t testing.TB, limitBytes int64) *testTable {
 	table := newTestTable(t, limitBytes)
@@ -123,6 +126,22 @@ func (table *testTable) readStored(key string) rowState {
 	return lookUpRow(table.stored, key)
 }
 
+func (table *testTable) getValue(row *rowkey.Lookup) (Value, Status) {
+	head, shared, status := table.Get(row)
+	return Value{head, shared}, status
+}
+
+// appendToRow extends the value of key with SetShared, as APPEND does.
+func (table *testTable) appendToRow(key, suffix string) {
+	value, _ := table.getValue(table.nameRow(key))
+	if value.Shared == nil {
+		whole := table.getRow(key).value
+		headLength := min(len(whole)/4, 20)
+		value = Value{[]byte(whole[:headLength]), []byte(whole[headLength:])}
+	}
+	table.SetShared(table.nameRow(key), Value{value.Head, append(value.Shared, suffix...)})
+}
+
 // resolveRead completes a point read as a store does.
 func (table *testTable) resolveRead(key string, value []byte, status Status) rowState {
 	if status == Unknown {
@@ -132,8 +151,8 @@ func (table *testTable) resolveRead(key string, value []byte, status Status) row
 }
 
 func (table *testTable) getRow(key string) rowState {
-	value, status := table.Get(table.nameRow(key))
-	return table.resolveRead(key, value, status)
+	value, status := table.getValue(table.nameRow(key))
+	return table.resolveRead(key, joinValue(value), status)
 }
 
 func (table *testTable) addCheckpoint(position order.Position) (keyCountDelta int64) {
@@ -218,16 +237,19 @@ func (r KeyRange) containsKey(key string) bool {
 // checkAccounting compares the counters of the index and the segments with their content.
 func (table *testTable) checkAccounting() {
 	table.t.Helper()
-	liveBytes, totalBytes, isChecked := map[*segment]int{}, 0, map[*page]bool{}
-	for _, p := range table.index.directory.Load().pages {
-		if isChecked[p] {
-			continue
+	var firstEntries []*directoryEntry
+	for class := range table.indexes {
+		d := table.indexes[class].directory.Load()
+		for index := 0; index < len(d.entries); index += 1 << (d.depth - d.entries[index].depth) {
+			firstEntries = append(firstEntries, &d.entries[index])
 		}
-		isChecked[p] = true
-		var overflowCounts [bucketsPerPage]int64
-		slotCount := 0
+	}
+	liveBytes, totalBytes := map[*segment]int{}, 0
+	for _, entry := range firstEntries {
+		var overflowCounts [bucketsPerPage]uint64
+		p, slotCount := entry.getPage(), int32(0)
 		for bucketIndex := range bucketsPerPage {
-			b := getBucket(p.buckets, 0, bucketIndex)
+			b := getBucket(p, 0, bucketIndex)
 			for index := range b.slots {
 				s := slot(b.slots[index].Load())
 				if s == emptySlot {
@@ -242,12 +264,12 @@ func (table *testTable) checkAccounting() {
 			}
 		}
 		for bucketIndex, expected := range overflowCounts {
-			if count := getBucket(p.buckets, 0, bucketIndex).overflowCount.Load(); count != expected {
+			if count := getBucket(p, 0, bucketIndex).summary.Load() & overflowMask; count != expected {
 				table.t.Fatalf("bucket %d has overflowCount %d, expected %d", bucketIndex, count, expected)
 			}
 		}
-		if p.slotCount != slotCount {
-			table.t.Fatalf("a page has slotCount %d, expected %d", p.slotCount, slotCount)
+		if entry.slotCount != slotCount {
+			table.t.Fatalf("a page has slotCount %d, expected %d", entry.slotCount, slotCount)
 		}
 	}
 	for _, s := range table.arena.segments {

@@ -158,7 +158,12 @@ func (m *model) executeProposal() {
 			state = rowState{m.drawValue(), true}
 		}
 		m.AddKeyCount(1)
-		m.setRow(key, state)
+		if key[0] == cachedKind && state.value != "" && m.random.IntN(6) == 0 {
+			m.appendToRow(key, state.value)
+			state.value = previous.value + state.value
+		} else {
+			m.setRow(key, state)
+		}
 		applyRow(m.latest, key, state)
 		m.pending, m.lastPositions[key] = append(m.pending, modelWrite{position, proposalPosition, key, state, previous}), position
 	}
@@ -167,14 +172,14 @@ func (m *model) executeProposal() {
 func (m *model) readPoints() {
 	key := m.drawIndexedKey()
 	row, expected := m.nameRow(key), lookUpRow(m.latest, key)
-	value, status := m.Get(row)
-	if m.requireState("Get", key, m.resolveRead(key, value, status), expected); m.retained == nil {
-		m.retained, m.retainedCopy = value, string(value)
+	latest, status := m.getValue(row)
+	if m.requireState("Get", key, m.resolveRead(key, joinValue(latest), status), expected); m.retained == nil {
+		m.retained, m.retainedCopy = latest.Head, string(latest.Head)
 	}
 	if status == Unknown && key[0] == cachedKind && (m.IsComplete() || !m.MayHaveEvicted([]order.KeyHash{order.HashKey([]byte(getOwner(key)))})) {
 		m.t.Fatalf("Get does not know %q, although the table reports no evicted row", key)
 	}
-	value, status = m.AppendLatest(nil, row)
+	value, status := m.AppendLatest(nil, row)
 	m.requireState("AppendLatest", key, m.resolveRead(key, value, status), expected)
 	if m.ResolveRows(nil, []*rowkey.Lookup{row}); row.IsResolved {
 		m.requireState("ResolveRows", key, rowState{string(row.Value), row.Exists}, expected)
@@ -188,8 +193,11 @@ func (m *model) readPoints() {
 			expected = write.state
 		}
 	}
-	value, status = m.GetAt(row, position)
-	m.requireState("GetAt "+position.String(), key, m.resolveRead(key, value, status), expected)
+	past, status := m.GetAt(row, position)
+	m.requireState("GetAt "+position.String(), key, m.resolveRead(key, joinValue(past), status), expected)
+	if _, stored := m.readFill(key); key[0] == cachedKind && !m.MatchesStoredRow(&stored[0]) {
+		m.t.Fatalf("MatchesStoredRow reports a difference for %q", key)
+	}
 }
 
 // getOwner returns the key whose hash a proposal declares for a row.
@@ -209,9 +217,9 @@ func (m *model) visitPending() {
 		if len(expected) == 0 || string(c.Key) != expected[0].key || c.Position != expected[0].proposalPosition {
 			m.t.Fatalf("VisitPending yields %q at %v, expected the first of %d changes", c.Key, c.Position, len(expected))
 		}
-		m.requireState("VisitPending", string(c.Key), rowState{string(c.Value), c.Exists}, expected[0].state)
+		m.requireState("VisitPending", string(c.Key), rowState{string(joinValue(c.Value)), c.Exists}, expected[0].state)
 		if value, status := c.GetPrevious(); c.Key[0] != unindexedKind {
-			m.requireState("GetPrevious", string(c.Key), m.resolveRead(string(c.Key), value, status), expected[0].previous)
+			m.requireState("GetPrevious", string(c.Key), m.resolveRead(string(c.Key), joinValue(value), status), expected[0].previous)
 		}
 		expected = expected[1:]
 		return true
@@ -282,7 +290,7 @@ func (m *model) useViews() {
 
 // continueFills starts a fill, and sometimes finishes an earlier one.
 func (m *model) continueFills() {
-	ticket, rows := m.readFill(m.drawKey(), m.drawKey(), m.drawKey(), m.drawKey())
+	ticket, rows := m.readFill(m.drawIndexedKey(), m.drawIndexedKey(), m.drawIndexedKey())
 	if m.fills = append(m.fills, modelFill{ticket, rows}); len(m.fills) > 8 {
 		index := m.random.IntN(len(m.fills))
 		m.CacheRows(m.fills[index].ticket, m.fills[index].rows)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
@@ -56,17 +57,17 @@ func (g *readerGate) closeGate() {
 // findLatest returns a version unless the status is Unknown, or Absent for a key without a slot.
 // The caller is the writer, or is in the gate.
 func (t *Table) findLatest(row *rowkey.Lookup) (*version, Status) {
-	completeness := t.keys.completeness.Load()
-	location, found, v := t.index.findKey(getTag(row.Hash), row.Key)
+	isLoaded := t.keys.isLoaded.Load()
+	location, found, v, mayBeEvicted := t.getIndex(row.Key).findKey(getTag(row.Hash), row.Key)
 	switch {
 	case v != nil:
-		if found&usedBit == 0 && !isComplete(completeness) {
+		if found&usedBit == 0 && !t.IsComplete() {
 			location.CompareAndSwap(uint64(found), uint64(found|usedBit))
 		}
 		return v, v.getStatus()
 	case t.getClass(row.Key) != Cached:
 		return nil, Unknown
-	case isComplete(completeness) && t.keys.completeness.Load() == completeness:
+	case isLoaded && !mayBeEvicted:
 		return nil, Absent
 	}
 	return t.findAmongEvicted(row)
@@ -105,7 +106,7 @@ func (t *Table) AppendLatest(buffer []byte, row *rowkey.Lookup) ([]byte, Status)
 	}
 	defer count.Add(-1)
 	v, status := t.findLatest(row)
-	return append(buffer, v.getValueIf(status)...), status
+	return append(buffer, t.arena.joinValue(v, status)...), status
 }
 
 // AppendPublished is AppendLatest for a position that was the published one during the call.
@@ -116,7 +117,7 @@ func (t *Table) AppendPublished(buffer []byte, row *rowkey.Lookup) ([]byte, Stat
 	}
 	defer count.Add(-1)
 	v, status := t.findAt(row, t.published.Load().position)
-	return append(buffer, v.getValueIf(status)...), status
+	return append(buffer, t.arena.joinValue(v, status)...), status
 }
 
 // ResolveRows is AppendLatest for many rows, whose cache misses overlap. It skips unknown rows and long values.
@@ -130,9 +131,9 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) []byte {
 		t.PrefetchRows(group)
 		for _, row := range group {
 			v, status := t.findLatest(row)
-			if value := v.getValueIf(status); status != Unknown && len(value) <= maxResolvedBytes {
-				buffer = append(buffer, value...)
-				row.Value, row.Exists, row.IsResolved = slices.Clip(buffer[len(buffer)-len(value):]), status == Present, true
+			if value := t.arena.getValue(v, status); status != Unknown && value.Shared == nil && len(value.Head) <= maxResolvedBytes {
+				buffer = append(buffer, value.Head...)
+				row.Value, row.Exists, row.IsResolved = slices.Clip(buffer[len(buffer)-len(value.Head):]), status == Present, true
 			}
 		}
 	}
@@ -141,10 +142,14 @@ func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) []byte {
 
 // PrefetchRows loads the slots and the latest versions of rows into the processor's cache. Only the writer may call it.
 func (t *Table) PrefetchRows(rows []*rowkey.Lookup) {
+	d := t.indexes[Cached].directory.Load()
 	for _, row := range rows {
-		t.index.prefetchBucket(getTag(row.Hash))
+		cacheline.Prefetch(d.getEntry(getTag(row.Hash)))
 	}
 	for _, row := range rows {
-		t.index.prefetchVersion(getTag(row.Hash))
+		t.getIndex(row.Key).prefetchBucket(getTag(row.Hash))
+	}
+	for _, row := range rows {
+		t.getIndex(row.Key).prefetchVersion(getTag(row.Hash))
 	}
 }

@@ -2,6 +2,7 @@ package versiontable
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +24,7 @@ func (table *testTable) writeKeys(timestamp, start, end int, value string) {
 }
 
 func (table *testTable) getStatus(key string) Status {
-	_, status := table.Get(table.nameRow(key))
+	_, status := table.getValue(table.nameRow(key))
 	return status
 }
 
@@ -79,8 +80,8 @@ func TestCloseWaitsForReadersAndRefusesLaterOnes(t *testing.T) {
 
 // interleaveSearch calls interleaved once a search has passed the slots of its page.
 func interleaveSearch(table *testTable, interleaved func()) {
-	table.index.afterMiss = func() {
-		table.index.afterMiss = nil
+	table.indexes[Cached].afterMiss = func() {
+		table.indexes[Cached].afterMiss = nil
 		interleaved()
 	}
 }
@@ -93,8 +94,19 @@ func TestSearchIsRepeatedAfterSplit(t *testing.T) {
 	}
 }
 
-// Without a second look at completeness, a reader would report a row as absent that was evicted just before its search.
-func TestAbsenceNeedsCompletenessThroughoutTheSearch(t *testing.T) {
+func TestRowThatIsLoadedDuringItsSearchIsNotAbsent(t *testing.T) {
+	table := newTestTable(t, 1<<20)
+	table.stored[formatKey(0)] = "value"
+	interleaveSearch(table, func() {
+		table.LoadRows(table.readFill(formatKey(0)))
+		table.MarkComplete()
+	})
+	if status := table.getStatus(formatKey(0)); status != Present {
+		t.Fatalf("a search that overlaps the end of the warm-up returns status %d, expected Present", status)
+	}
+}
+
+func TestRowThatIsEvictedDuringItsSearchIsNotAbsent(t *testing.T) {
 	table := newCompleteTable(t, 0)
 	interleaveSearch(table, func() {
 		table.writeKeys(1, 0, 1000, "value")
@@ -161,10 +173,10 @@ func TestOverwritesDeletionsAndTokensLeaveMemory(t *testing.T) {
 		table.flushThrough(newPosition(round))
 	}
 	liveBytes := keyCount * computeVersionSize(len(formatKey(0)), valueLength, false)
-	if byteCount, limit := table.countSegmentBytes(), liveBytes*5/4; byteCount > limit || !table.IsComplete() {
+	if byteCount, limit := table.countSegmentBytes(), liveBytes*3/2; byteCount > limit || !table.IsComplete() {
 		t.Errorf("%d live bytes take %d in segments, expected at most %d without an eviction", liveBytes, byteCount, limit)
 	}
-	if splitCount := table.index.splitCount.Load(); splitCount > 3 {
+	if splitCount := table.indexes[Cached].splitCount.Load() + table.indexes[Transient].splitCount.Load(); splitCount > 3 {
 		t.Errorf("the index has split %d times, so the slots of flushed tombstones or tokens remain", splitCount)
 	}
 	table.flushThrough(newPosition(21))
@@ -226,8 +238,8 @@ func TestTableWorksInMappedMemory(t *testing.T) {
 	table.setRow("khuge", rowState{strings.Repeat("h", 3*maxSegmentSize), true})
 	table.flushThrough(newPosition(1))
 	for key, value := range table.stored {
-		if found, _ := table.Get(new(rowkey.NewLookup([]byte(key)))); string(found) != value {
-			t.Fatalf("row %q has %d bytes, expected %d", key, len(found), len(value))
+		if found, _ := table.getValue(new(rowkey.NewLookup([]byte(key)))); string(found.Head) != value {
+			t.Fatalf("row %q has %d bytes, expected %d", key, len(found.Head), len(value))
 		}
 	}
 	if statistics := table.GetStatistics(); len(table.stored) != keyCount+1 || statistics.LiveBytes < 120*keyCount || statistics.MappedBytes < statistics.LiveBytes {
@@ -259,5 +271,69 @@ func TestMisuseViolatesInvariants(t *testing.T) {
 			}()
 			misuse(table)
 		})
+	}
+}
+
+func TestEvictedRowsStayKnownAfterSplits(t *testing.T) {
+	table := newCompleteTable(t, 0)
+	table.writeKeys(1, 0, 1000, "value")
+	table.flushThrough(newPosition(1))
+	table.writeKeys(2, 1000, 1000+4*maxPageSlots, "value")
+	for index := range 1000 {
+		if state := table.getRow(formatKey(index)); !state.exists {
+			t.Fatalf("row %d is absent after %d splits", index, table.indexes[Cached].splitCount.Load())
+		}
+	}
+}
+
+func TestAppendsShareOneArrayUntilTheyAreFlushed(t *testing.T) {
+	const initialLength, appendCount = 100 << 10, 2000
+	table, key := newCompleteTable(t, 64<<20), formatKey(0)
+	table.writeKeys(1, 0, 1, strings.Repeat("a", initialLength))
+	table.flushThrough(newPosition(1))
+	for timestamp := 2; timestamp < 2+appendCount; timestamp++ {
+		table.StartExecution(newPosition(timestamp))
+		table.appendToRow(key, "b")
+	}
+	table.addCheckpoint(newPosition(2 + appendCount))
+	if byteCount, _ := table.batch.GetSize(); byteCount < initialLength || byteCount > 4*initialLength {
+		t.Errorf("the appends count as %d bytes", byteCount)
+	}
+	table.flushThrough(newPosition(2 + appendCount))
+	table.flushThrough(newPosition(3 + appendCount))
+	for range table.arena.sharedValues.Range {
+		t.Fatal("a shared value remains after two flushes")
+	}
+	if value, _ := table.getValue(table.nameRow(key)); len(value.Head) != initialLength+appendCount {
+		t.Errorf("the joined row has %d bytes, expected %d", len(value.Head), initialLength+appendCount)
+	}
+}
+
+func TestComparisonFindsRowsThatDifferFromTheStoredOnes(t *testing.T) {
+	table := newCompleteTable(t, 64<<20)
+	table.writeKeys(1, 0, 2*maxPageSlots, "value")
+	table.flushThrough(newPosition(1))
+	table.writeKeys(2, 0, 10, "unflushed")
+	compareRows := func() (differing []string) {
+		table.ResetMatches()
+		_, rows := table.readFill(slices.Sorted(maps.Keys(table.stored))...)
+		for index := range rows {
+			if !table.MatchesStoredRow(&rows[index]) {
+				differing = append(differing, string(rows[index].Key))
+			}
+		}
+		for key := range table.ListUnmatchedKeys() {
+			differing = append(differing, string(key))
+		}
+		return differing
+	}
+	if differing := compareRows(); len(differing) > 0 {
+		t.Fatalf("the rows %q differ in an intact table", differing)
+	}
+	table.stored[formatKey(-1)], table.stored[formatKey(20)] = "lost", "other"
+	delete(table.stored, formatKey(30))
+	differing := compareRows()
+	if expected := []string{formatKey(-1), formatKey(20), formatKey(30)}; !slices.Equal(slices.Compact(slices.Sorted(slices.Values(differing))), expected) {
+		t.Fatalf("the rows %q differ, expected %q", differing, expected)
 	}
 }

@@ -3,10 +3,10 @@ package versiontable
 import (
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/storage/sortedrun"
 )
 
 const (
@@ -15,8 +15,10 @@ const (
 	// originSize is that of an epoch, a timestamp and an address.
 	originSize = 8 + 8 + 4
 
-	existsFlag, originFlag = 1 << 31, 1 << 30
-	keyLengthMask          = originFlag - 1
+	existsFlag, originFlag, sharedFlag uint32 = 1 << 31, 1 << 30, 1 << 29
+	// replacedFlag is the only part of a version that changes. It saves the cleaner a search of the index.
+	replacedFlag  uint32 = 1 << 28
+	keyLengthMask        = replacedFlag - 1
 )
 
 // version is the header of one state of a row. The key and the value follow it in its segment. A version that Set has
@@ -35,15 +37,8 @@ func computeVersionSize(keyLength, valueLength int, hasOrigin bool) int {
 }
 
 // initialize needs computeVersionSize bytes at v.
-func (v *version) initialize(key, value []byte, exists, hasOrigin bool) {
-	word := uint32(len(key))
-	if exists {
-		word |= existsFlag
-	}
-	if hasOrigin {
-		word |= originFlag
-	}
-	v.keyLengthAndFlags, v.valueLength = word, uint32(len(value))
+func (v *version) initialize(key, value []byte, flags uint32) {
+	v.keyLengthAndFlags, v.valueLength = uint32(len(key))|flags, uint32(len(value))
 	content := v.getBytes(0, len(key)+len(value))
 	copy(content[copy(content, key):], value)
 }
@@ -53,9 +48,13 @@ func (v *version) getBytes(offset, length int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(v)), headerSize+offset+length)[headerSize+offset:]
 }
 
-func (v *version) exists() bool      { return v.keyLengthAndFlags&existsFlag != 0 }
-func (v *version) hasOrigin() bool   { return v.keyLengthAndFlags&originFlag != 0 }
-func (v *version) getKeyLength() int { return int(v.keyLengthAndFlags & keyLengthMask) }
+func (v *version) loadWord() uint32  { return atomic.LoadUint32(&v.keyLengthAndFlags) }
+func (v *version) markReplaced()     { atomic.OrUint32(&v.keyLengthAndFlags, replacedFlag) }
+func (v *version) isReplaced() bool  { return v.loadWord()&replacedFlag != 0 }
+func (v *version) exists() bool      { return v.loadWord()&existsFlag != 0 }
+func (v *version) hasOrigin() bool   { return v.loadWord()&originFlag != 0 }
+func (v *version) isShared() bool    { return v.loadWord()&sharedFlag != 0 }
+func (v *version) getKeyLength() int { return int(v.loadWord() & keyLengthMask) }
 func (v *version) getKey() []byte    { return v.getBytes(0, v.getKeyLength()) }
 func (v *version) getValue() []byte  { return v.getBytes(v.getKeyLength(), int(v.valueLength)) }
 
@@ -68,22 +67,6 @@ func (v *version) getStatus() Status {
 		return Present
 	}
 	return Absent
-}
-
-// getValueIf returns nil, and accepts a nil v, unless status is Present.
-func (v *version) getValueIf(status Status) []byte {
-	if status != Present {
-		return nil
-	}
-	return v.getValue()
-}
-
-// measureRow returns the sortedrun.Row.ReplacedSize of the next version.
-func (v *version) measureRow() uint32 {
-	if !v.exists() {
-		return 0
-	}
-	return sortedrun.MeasureRow(v.getKeyLength(), int(v.valueLength))
 }
 
 func (v *version) getOriginBytes() *[originSize]byte {

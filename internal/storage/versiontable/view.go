@@ -13,6 +13,7 @@ type Batch struct {
 	// The positions of the changes are in (after, position].
 	after, position      order.Position
 	byteCount, longBytes int
+	publishedCount       int // of changes, before they are sorted
 	header               []byte
 
 	// mutex is held to sort or copy changes once the batch is published. After isSorted they are immutable.
@@ -70,7 +71,7 @@ func (t *Table) Publish(batch *Batch, header []byte) *View {
 	if !batch.isStarted || batch.after != state.position {
 		failInvariant("a batch after %v does not follow the published position %v", batch.after, state.position)
 	}
-	batch.header = header
+	batch.header, batch.publishedCount = header, len(batch.changes)
 	state.batches, state.position, state.byteCount = append(state.batches, batch), batch.position, state.byteCount+int64(batch.byteCount)
 	t.published.Store(&state)
 	return t.addViewLocked(publishedState{[]*Batch{batch}, batch.after, batch.position, int64(batch.byteCount)})

@@ -1,0 +1,5 @@
+//go:build versiontable
+
+package statemachine
+
+const hasVersionTableTag = true
