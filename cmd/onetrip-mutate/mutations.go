@@ -46,5 +46,4 @@ var mutations = slices.Concat(
 	storageMutations,
 	syncMutations,
 	tokenMutations,
-	versionTableMutations,
 )

@@ -150,9 +150,6 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 func (x *executor) fetchProgramEntries() []*entry {
 	x.program.locateKeys()
 	for index := len(x.entries.byKeyIndex); index < len(x.program.located); index++ {
-		if x.program == &x.decoded && index%prefetchGroupSize == 0 && x.largeValues != nil {
-			x.largeValues.GetLookahead().prefetchGroup(x.program.located[index:])
-		}
 		x.entries.byKeyIndex = append(x.entries.byKeyIndex, x.fetchLocatedEntry(&x.program.located[index]))
 	}
 	return x.entries.byKeyIndex

@@ -14,15 +14,10 @@ const (
 	maxLookaheadBytes = 8 << 10
 	// maxLookaheadRows ends a lookahead.
 	maxLookaheadRows = 2048
-	// prefetchGroupSize is the number of rows of a skipped payload whose cache misses overlap.
-	prefetchGroupSize = 64
 )
 
 // Lookahead holds the decoded payloads of the next commands, and the rows that they read. The zero value is empty.
 type Lookahead struct {
-	// PrefetchRows, unless nil, gets the next rows of a payload that the lookahead lacks. It may overwrite elements of rows.
-	PrefetchRows func(rows []*rowkey.Lookup)
-	groupRows    []*rowkey.Lookup // its argument
 	// programs has reusable elements beyond its length.
 	programs []*preparedProgram
 	// nextIndex follows the last program that was used.
@@ -80,18 +75,6 @@ func (l *Lookahead) addPayload(payload []byte) {
 			l.rows, l.hasToken = append(l.rows, &l.tokenBoundRow), true
 		}
 	}
-}
-
-// prefetchGroup passes the first rows of keys to PrefetchRows.
-func (l *Lookahead) prefetchGroup(keys []locatedKey) {
-	if l.PrefetchRows == nil || len(keys) == 1 {
-		return
-	}
-	l.groupRows = l.groupRows[:0]
-	for index := range min(len(keys), prefetchGroupSize) {
-		l.groupRows = append(l.groupRows, &keys[index].row)
-	}
-	l.PrefetchRows(l.groupRows)
 }
 
 // findProgram returns nil unless l has payload.

@@ -29,9 +29,6 @@ func PrefetchSlice[T any](elements []T) {
 	}
 }
 
-// PrefetchBytes loads size bytes from start on, which may extend beyond their allocation.
-func PrefetchBytes(start unsafe.Pointer, size uintptr) { prefetchRange(uintptr(start), size) }
-
 func prefetchRange(start, size uintptr) {
 	prefetchLines(start&^(lineSize-1), start+size)
 }

@@ -20,12 +20,7 @@ const (
 )
 
 // GetJournalBytes returns the size of the long rows that were written above the last checkpoint.
-func (m *Machine) GetJournalBytes() int {
-	if m.versions != nil {
-		return m.versions.table.GetPendingLongBytes()
-	}
-	return m.overlay.journal.countedBytes
-}
+func (m *Machine) GetJournalBytes() int { return m.overlay.journal.countedBytes }
 
 // WaitForStore reports whether the values that the writer must still rewrite leave room for a checkpoint.
 // It waits for that for up to storeWaitTimeout.
@@ -67,24 +62,13 @@ func (m *Machine) LoadLongRows(keys []order.KeyHash, payload []byte, cursor int)
 			return
 		}
 		length := lengths.GetRowLength(key)
-		if length == 0 || !m.loadRow(key) {
+		if c, r := m.overlay.findKey(key); length == 0 || c != nil || r != nil && !r.isPending {
 			return
 		}
+		m.overlay.getVersion(key)
 		if loadedBytes += length; loadedBytes >= maxLoadedBytes {
 			nextCursor = index + 1
 		}
 	})
 	return nextCursor
-}
-
-// loadRow caches the row of key, and reports false if the machine had it already.
-func (m *Machine) loadRow(key []byte) (wasMissing bool) {
-	if m.versions != nil {
-		return m.versions.loadRow(key)
-	}
-	if c, r := m.overlay.findKey(key); c != nil || r != nil && !r.isPending {
-		return false
-	}
-	m.overlay.getVersion(key)
-	return true
 }

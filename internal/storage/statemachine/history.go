@@ -34,10 +34,6 @@ func (m *Machine) recordHistory(position order.Position) {
 		return
 	}
 	m.history.AddCheckpoint(m.checkpoint.Position, position, m.feed.CompletePosition, func(visit func(*changehistory.Change)) {
-		if m.versions != nil {
-			m.versions.visitHistory(position, visit)
-			return
-		}
 		j, firstPosition := &m.overlay.journal, m.checkpoint.Position.GetNext()
 		latePosition := firstPosition
 		var recorded changehistory.Change
@@ -49,7 +45,7 @@ func (m *Machine) recordHistory(position order.Position) {
 				continue
 			}
 			c := j.log.getChange(entry.number)
-			if !isInHistory(c.getKey(), c.exists) {
+			if c.data[0] == rowformat.IndexPrefix || c.data[0] == rowformat.RowExchange && !c.exists {
 				continue
 			}
 			if recorded.Position = entry.position; entry.position == firstPosition {
@@ -57,14 +53,10 @@ func (m *Machine) recordHistory(position order.Position) {
 			}
 			recorded.StorageKey, recorded.Value, recorded.LargeValue = c.getKey(), c.getVersion().value, j.log.trimLargeValue(entry.number)
 			recorded.KeptTailLength = 0
-			reduceToPatch(&recorded.RowChange, func() []byte { return m.findPreviousRow(entry.number) })
+			m.reduceToPatch(&recorded.RowChange, entry.number)
 			visit(&recorded)
 		}
 	})
-}
-
-func isInHistory(storageKey []byte, exists bool) bool {
-	return storageKey[0] != rowformat.IndexPrefix && (storageKey[0] != rowformat.RowExchange || exists)
 }
 
 // trimLargeValue returns the large value of a change without the bytes that the previous version of its row has,

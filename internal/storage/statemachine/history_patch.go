@@ -7,9 +7,9 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// reduceToPatch makes recorded omit the first and last bytes of a long string that the
+// reduceToPatch makes recorded, the change with number, omit the first and last bytes of a long string that the
 // previous version of its row has too. Small overwrites are thus recorded in linear space. It does not read the disk.
-func reduceToPatch(recorded *changehistory.RowChange, findPreviousRow func() []byte) {
+func (m *Machine) reduceToPatch(recorded *changehistory.RowChange, number changeNumber) {
 	if recorded.LargeValue != nil {
 		return
 	}
@@ -17,7 +17,7 @@ func reduceToPatch(recorded *changehistory.RowChange, findPreviousRow func() []b
 	if !isLong {
 		return
 	}
-	previous, _ := decodeLongString(rowformat.Row{StorageKey: recorded.StorageKey, Value: findPreviousRow()})
+	previous, _ := decodeLongString(rowformat.Row{StorageKey: recorded.StorageKey, Value: m.findPreviousRow(number)})
 	headLength := countEqualBytes(previous.Value, current.Value, func(text []byte, start, end int) []byte { return text[start:end] })
 	changed := current.Value[headLength:]
 	tailLength := countEqualBytes(previous.Value[headLength:], changed, func(text []byte, start, end int) []byte { return text[len(text)-end : len(text)-start] })

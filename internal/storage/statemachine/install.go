@@ -112,9 +112,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	if err := <-installed; err != nil {
 		return Checkpoint{}, fmt.Errorf("install snapshot: %w", err)
 	}
-	if m.overlay.dropRows(); m.versions != nil {
-		m.versions.table = m.versions.store.GetTable()
-	}
+	m.overlay.dropRows()
 	m.history.Clear()
 	m.history.lateExecutions = nil
 	m.feed.FailReaders(feed.ErrSnapshot)

@@ -65,12 +65,7 @@ type journal struct {
 func newJournal() journal { return journal{log: newChangeLog(0)} }
 
 // GetChangeCount returns the number of rows that were written, modulo 2^32.
-func (m *Machine) GetChangeCount() uint32 {
-	if m.versions != nil {
-		return uint32(m.versions.table.GetChangeCount())
-	}
-	return uint32(m.overlay.journal.log.next)
-}
+func (m *Machine) GetChangeCount() uint32 { return uint32(m.overlay.journal.log.next) }
 
 func (j *journal) findChange(key []byte, hash uint64) *change {
 	c, _ := j.log.findLatest(key, hash)

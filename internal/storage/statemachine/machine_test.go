@@ -81,11 +81,6 @@ func (s *hookedStore) Apply(writes []store.Write, header []byte) {
 
 func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) {
 	cache := store.NewCache(limits.cacheBytes)
-	if usesVersionTable { // It calls neither hook.
-		m, _, err := Open(t.TempDir(), Options{Cache: cache})
-		testutil.RequireNoError(t, err)
-		return newDriver(t, m), &hookedStore{}
-	}
 	rows, _, err := store.OpenWithTokens(t.TempDir(), store.Options{Cache: cache})
 	testutil.RequireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}

@@ -199,7 +199,7 @@ func (r *replica) executeKey(t *rapid.T) {
 func (r *replica) readKey(t *rapid.T) {
 	key := drawKey(t)
 	expected, isExpected := r.history.computeRows(r.hasExecuted)[key]
-	if value, exists := r.machine.beginCommand().Get([]byte(key)); string(value) != expected || exists != isExpected {
+	if value, exists := r.machine.overlay.getValue([]byte(key)); string(value) != expected || exists != isExpected {
 		t.Fatalf("%s is %q (exists: %t), expected %q", key, value, exists, expected)
 	}
 }

@@ -4,6 +4,6 @@ package statemachine
 // The journal has those at the next position, which no checkpoint reaches without a majority.
 func (m *Machine) TakeSalvageSnapshot(deliver func(*Snapshot)) {
 	snapshot := &Snapshot{header: m.checkpoint}
-	snapshot.header.keyCount += m.copyChanges(m.checkpoint.Position.GetNext(), &snapshot.newerRows)
+	snapshot.header.keyCount += m.overlay.journal.copyChanges(m.checkpoint.Position.GetNext(), &snapshot.newerRows)
 	m.submitSnapshot(snapshot, deliver)
 }

@@ -35,9 +35,6 @@ func (d *driver) requirePayment(token string, retention time.Duration, expected 
 // sweepAt runs the sweep of a process that started at startTime, and returns once its bound holds.
 func (d *driver) sweepAt(startTime order.Timestamp, uptime time.Duration) (operationCount int) {
 	d.position.Timestamp = max(d.position.Timestamp, startTime.Add(uptime))
-	if usesVersionTable { // Its summaries lack the tokens since the last flush.
-		flushAndWait(d.Machine)
-	}
 	d.UpdateTokenClock(startTime.Add(uptime), uptime, clockTestRetention)
 	operations := d.CollectExpired(startTime.Add(uptime), allSlots, 100)
 	for _, operation := range operations {

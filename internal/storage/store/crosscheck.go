@@ -1,11 +1,9 @@
 package store
 
-import "iter"
-
 // IsServedAsStored implements Snapshot.
 func (s fileSnapshot) IsServedAsStored(key, value []byte) bool {
 	store := s.generation.store
-	return isIndexKey(store, key) || store.table.MatchesRow(key, value, true) || store.servesLatestRow(key, store.table.MatchesRow)
+	return isIndexKey(store, key) || store.table.MatchesRow(key, value, true) || store.servesLatestRow(key)
 }
 
 // StartComparison implements Snapshot.
@@ -14,12 +12,8 @@ func (s fileSnapshot) StartComparison() { s.generation.store.table.ResetMatches(
 // FindUnstoredKey implements Snapshot.
 func (s fileSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
 	store := s.generation.store
-	return findDifferingKey(store.table.ListUnmatchedKeys(), func(key []byte) bool { return store.servesLatestRow(key, store.table.MatchesRow) }, shouldContinue)
-}
-
-func findDifferingKey(keys iter.Seq[[]byte], isServedAsStored func(key []byte) bool, shouldContinue func() bool) []byte {
-	for key := range keys {
-		if !isServedAsStored(key) {
+	for key := range store.table.ListUnmatchedKeys() {
+		if !store.servesLatestRow(key) {
 			return key
 		}
 		if !shouldContinue() {
@@ -29,21 +23,18 @@ func findDifferingKey(keys iter.Seq[[]byte], isServedAsStored func(key []byte) b
 	return nil
 }
 
-// rowMatcher reports whether the table in memory agrees with a stored row.
-type rowMatcher func(key, value []byte, exists bool) bool
-
 // servesLatestRow takes writeMutex only for a row that seems to differ from its latest version.
-func (s *fileStore) servesLatestRow(key []byte, matchesRow rowMatcher) bool {
-	if s.matchesLatestRow(key, matchesRow) {
+func (s *fileStore) servesLatestRow(key []byte) bool {
+	if s.matchesLatestRow(key) {
 		return true
 	}
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	return s.matchesLatestRow(key, matchesRow)
+	return s.matchesLatestRow(key)
 }
 
-// matchesLatestRow compares the table with the current generation. A false result is certain only under writeMutex.
-func (s *fileStore) matchesLatestRow(key []byte, matchesRow rowMatcher) bool {
+// matchesLatestRow compares the row table with the current generation. A false result is certain only under writeMutex.
+func (s *fileStore) matchesLatestRow(key []byte) bool {
 	snapshot := s.acquireSnapshot()
 	if snapshot.generation == nil {
 		return true
@@ -51,7 +42,7 @@ func (s *fileStore) matchesLatestRow(key []byte, matchesRow rowMatcher) bool {
 	reader := snapshot.newRowReader()
 	defer reader.Close()
 	value, exists := reader.findValue(key)
-	return matchesRow(key, value, exists)
+	return s.table.MatchesRow(key, value, exists)
 }
 
 // IsServedAsStored implements Snapshot. A token has no copy in the row table.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,8 +32,6 @@ type fileStore struct {
 	// stateMutex is held to write the state file or to change the layers in files. It is locked before mutex.
 	stateMutex sync.Mutex
 	state      directoryState
-	// storedHeader is state.header, for a reader without stateMutex.
-	storedHeader atomic.Pointer[[]byte]
 	// closeMutex lets Close wait for a Flush in progress. It is locked before stateMutex.
 	closeMutex sync.Mutex
 
@@ -70,9 +67,6 @@ func openFileStore(directory string, options Options, openTokens func(*fileStore
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), lock.Close()))
 	}
-	if s.cache = s.table; options.newCache != nil {
-		s.cache = options.newCache(s)
-	}
 	options.Cache.addStore(s)
 	s.updateTableLimit()
 	s.chargeFileIndexes(s.current)
@@ -105,7 +99,6 @@ func (s *fileStore) openCurrentGeneration() (header []byte, err error) {
 		return nil, classifyDamage(err)
 	}
 	s.current, s.generationCount = g, 1
-	s.storedHeader.Store(new(s.state.header))
 	return bytes.Clone(s.state.header), classifyDamage(g.removeUnlistedFiles())
 }
 

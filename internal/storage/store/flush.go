@@ -21,7 +21,7 @@ const (
 // and only for the flush in progress.
 func (g *generation) boundUnflushedBatches() {
 	batchCount, byteCount := g.measureUnflushedBatches()
-	fillRatio := g.store.computeFillRatio(batchCount, byteCount)
+	fillRatio := max(float64(batchCount)/maxUnflushedCount, float64(byteCount)/float64(g.store.options.Cache.getUnflushedLimit()))
 	if fillRatio >= 1 {
 		g.flushMutex.Lock()
 	} else if fillRatio < 0.5 || !g.flushMutex.TryLock() {
@@ -33,17 +33,6 @@ func (g *generation) boundUnflushedBatches() {
 		defer g.flushMutex.Unlock()
 		g.store.stopOnError(g.flushBatchesLocked())
 	})
-}
-
-// computeFillRatio returns 1 for unflushed batches that have reached one of their bounds.
-func (s *fileStore) computeFillRatio(batchCount int, byteCount int64) float64 {
-	return max(float64(batchCount)/maxUnflushedCount, float64(byteCount)/float64(s.options.Cache.getUnflushedLimit()))
-}
-
-func (g *generation) waitForMerges() {
-	for g.getView().fileLayerCount >= maxFileLayerCount && g.hasRunningMerge() {
-		time.Sleep(stallPollInterval)
-	}
 }
 
 // flushBatches merges the layers in memory into one in files.
@@ -60,7 +49,9 @@ func (g *generation) flushBatchesLocked() error {
 	if len(batches) == 0 {
 		return nil
 	}
-	g.waitForMerges()
+	for g.getView().fileLayerCount >= maxFileLayerCount && g.hasRunningMerge() {
+		time.Sleep(stallPollInterval)
+	}
 	writer := g.files.NewWriter(true)
 	defer writer.Close()
 	var err error

@@ -118,7 +118,7 @@ func (l *fileLoader) Install() error {
 	s.stopOnError(s.writeState(newDirectoryState(g.number, l.header, g.getView().getFileLayers())))
 	previous := s.replaceCurrent(g)
 	s.clearTableLocked()
-	s.cache.SetFilter(l.filter)
+	s.table.SetFilter(l.filter)
 	s.startWarmUp(s.stopOnError)
 	g.startMergesLocked()
 	previous.isObsolete.Store(true)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
-	"github.com/vurelia/onetrip/internal/storage/fingerprint"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 	"github.com/vurelia/onetrip/internal/storage/sortedrun"
@@ -29,24 +28,9 @@ type tableFill struct {
 	rows       []Write
 }
 
-// rowCache is the table in memory that a store loads, limits and clears: its row table, or else its version table.
-type rowCache interface {
-	SetLimit(limitBytes, fingerprintLimitBytes int64)
-	SetFilter(filter *fingerprint.Filter)
-	LoadRows(rows []Write)
-	MarkComplete()
-	HasDroppedKeys() bool
-	IsComplete() bool
-	MayHaveEvicted(keys []order.KeyHash) bool
-	GetLiveSize() int64
-	Clear()
-}
-
 // residentRows is the store's row table. Outside Apply, each row in it equals that in the current generation.
 type residentRows struct {
 	table *rowtable.Table
-	// cache is table, unless the store is that of a VersionStore, whose table stays empty.
-	cache rowCache
 	// writeMutex is held to change the rows in the layers or the table. It is locked before stateMutex.
 	writeMutex sync.Mutex
 	// fills waits for the next holder of writeMutex.
@@ -61,7 +45,7 @@ type residentRows struct {
 	clearCount atomic.Uint64
 }
 
-func (s *fileStore) IsResident() bool { return s.cache.IsComplete() }
+func (s *fileStore) IsResident() bool { return s.table.IsComplete() }
 
 func (s *fileStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
 	if isIndexKey(s, key) {
@@ -78,13 +62,13 @@ func (s *fileStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte
 	return s.table.ResolveRows(buffer, rows)
 }
 
-func (s *fileStore) MayHaveEvicted(keys []order.KeyHash) bool { return s.cache.MayHaveEvicted(keys) }
+func (s *fileStore) MayHaveEvicted(keys []order.KeyHash) bool { return s.table.MayHaveEvicted(keys) }
 
 func (s *fileStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	limit := s.options.Cache.getTableLimit()
-	s.cache.SetLimit(max(limit-s.countIndexBytes(), limit/4), max(limit-s.fileIndexBytes.Load(), limit/4)/2)
+	s.table.SetLimit(max(limit-s.countIndexBytes(), limit/4), max(limit-s.fileIndexBytes.Load(), limit/4)/2)
 }
 
 // chargeFileIndexes follows a change of the layers in files.
@@ -180,6 +164,6 @@ func (r *residentRows) clearTable() {
 
 // clearTableLocked needs writeMutex.
 func (r *residentRows) clearTableLocked() {
-	r.cache.Clear()
+	r.table.Clear()
 	r.clearCount.Add(1)
 }

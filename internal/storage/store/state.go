@@ -43,7 +43,6 @@ func (s *fileStore) writeState(state directoryState) error {
 	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formats.StoreState, state.serializeFields)
 	if err == nil {
 		s.state = state
-		s.storedHeader.Store(&state.header)
 	}
 	return err
 }

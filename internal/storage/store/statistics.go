@@ -14,7 +14,7 @@ type Statistics struct {
 }
 
 func (s *fileStore) GetStatistics() Statistics {
-	return Statistics{s.IsResident(), s.cache.GetLiveSize() + s.countIndexBytes(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
+	return Statistics{s.IsResident(), s.table.GetLiveSize() + s.countIndexBytes(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
 }
 
 // GetSizeBytes returns the size of the store's layers and token files, obsolete versions included.

@@ -110,8 +110,6 @@ type Options struct {
 	IndexPrefix byte
 	// manifestPrefix is a second IndexPrefix, which OpenWithTokens sets.
 	manifestPrefix byte
-	// newCache, which OpenWithVersions sets, returns a replacement for the row table.
-	newCache func(*fileStore) rowCache
 	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps
 	// ErrDamaged if data is corrupted, and then so does that of the next Open. After diskfile.ErrUnreadable,
 	// the next Open fails only if a file is still unreadable. The default panics.

@@ -31,15 +31,14 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 		batch.writes, batch.summary = append(batch.writes, write), batch.summary.Merge(token.GetSummary())
 		return end
 	}
+	var key []byte
 	for index := range writes {
-		if ahead := &writes[min(index+prefetchDistance, len(writes)-1)]; !ahead.IsInsertion {
-			t.index.prefetchHash(xxhash.Sum64String(ahead.Key))
-		}
-		write, previous := &writes[index], []byte(nil)
-		if !write.IsInsertion {
-			if previous, err = t.Get(write.GetKey()); err != nil {
-				return nil, err
-			}
+		t.index.prefetchHash(xxhash.Sum64String(writes[min(index+prefetchDistance, len(writes)-1)].Key))
+		write := &writes[index]
+		key = append(key[:0], write.Key...)
+		previous, err := t.Get(key)
+		if err != nil {
+			return nil, err
 		}
 		var end int64
 		if !write.IsDeleted {

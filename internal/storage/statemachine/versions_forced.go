@@ -1,5 +1,0 @@
-//go:build versiontable
-
-package statemachine
-
-const hasVersionTableTag = true
