@@ -57,7 +57,7 @@ var restoreMutations = []mutation{
 		"t.pendingCount > 0 && reply.Outcome == replica.OutcomeExecuted", "false",
 		"frontend/router.TestRuleX25ResultOfATransactionWaitsForItsLastPiece"},
 	{"rule X23: late results are omitted", "UseSalvageSnapshot",
-		"Machine.TakeSalvageSnapshot(", "Machine.TakeSnapshot(",
+		"IncludesSuspended: true", "",
 		"testing/nodesim.TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint"},
 	{"rule X23: a replica without a clock withholds its inputs", "PrepareSalvage",
 		"r.leases.salvagedFrontier = r.positions.frontier", "",

@@ -105,7 +105,7 @@ func (p *Partition) PinSnapshot(ctx context.Context, id PinID, position order.Po
 	var latest *Pin
 	defer func() { latest.releaseReference() }()
 	for isEpochFinished := true; isEpochFinished; position.Epoch++ {
-		snapshot, err := p.TakeSnapshot(ctx, position)
+		snapshot, err := p.OpenView(ctx, statemachine.ViewOptions{Position: position})
 		if err != nil && !errors.Is(err, statemachine.ErrPositionPassed) {
 			return order.Position{}, err
 		}

@@ -9,10 +9,7 @@ import (
 
 // UseSalvageSnapshot calls use with the most advanced snapshot that needs no majority. Unless id is zero, that stays pinned for lease.
 func (p *Partition) UseSalvageSnapshot(ctx context.Context, id PinID, lease time.Duration, use func(*statemachine.Snapshot) error) error {
-	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
-		p.replica.PrepareSalvage()
-		p.options.Machine.TakeSalvageSnapshot(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
-	})
+	snapshot, err := p.openViewAfter(ctx, statemachine.ViewOptions{IncludesSuspended: true}, func() { p.replica.PrepareSalvage() })
 	if err != nil {
 		return err
 	}

@@ -85,65 +85,6 @@ func (p *Partition) installSnapshot(staged *statemachine.Staged, transferTime ti
 	p.options.Logger.Info("installed a snapshot", "position", checkpoint.Position, "transfer_time", transferTime)
 }
 
-// UseSnapshot calls use with the result of TakeSnapshot, and closes that.
-func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*statemachine.Snapshot) error) error {
-	snapshot, err := p.TakeSnapshot(ctx, position)
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	return use(snapshot)
-}
-
-// TakeSnapshot returns a snapshot of the store exactly at position, once the replica gets there. The zero
-// position stands for the last checkpoint, with its metadata. The caller closes the snapshot.
-func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (*statemachine.Snapshot, error) {
-	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
-		if position == (order.Position{}) {
-			p.options.Machine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
-		} else {
-			p.options.Machine.TakeSnapshotAt(position, deliver)
-		}
-	})
-	if err != nil && errors.Is(err, ctx.Err()) {
-		err = fmt.Errorf("wait for position %v: %w", position, err)
-	}
-	return snapshot, err
-}
-
-// TakeSnapshotWithChanges returns a snapshot at the last checkpoint whose stream ends at a recent one,
-// however long it takes. The caller closes the snapshot.
-func (p *Partition) TakeSnapshotWithChanges(ctx context.Context) (*statemachine.Snapshot, error) {
-	return p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
-		p.options.Machine.TakeSnapshotWithChanges(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
-	})
-}
-
-// waitForSnapshot calls request on the loop, and returns what it delivers.
-func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver func(*statemachine.Snapshot, error))) (*statemachine.Snapshot, error) {
-	type delivery struct {
-		snapshot *statemachine.Snapshot
-		err      error
-	}
-	deliveries := make(chan delivery)
-	deliver := func(snapshot *statemachine.Snapshot, err error) {
-		select {
-		case deliveries <- delivery{snapshot, err}:
-		case <-ctx.Done():
-			if err == nil {
-				snapshot.Close()
-			}
-		}
-	}
-	p.inbox.addCall(func() { request(deliver) })
-	select {
-	case delivered := <-deliveries:
-		return delivered.snapshot, delivered.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
 // EvictCachedRows calls statemachine.Machine.EvictCachedRows.
 func (p *Partition) EvictCachedRows(ctx context.Context) error {
 	return p.callOnLoop(ctx, func() error { p.options.Machine.EvictCachedRows(); return nil })

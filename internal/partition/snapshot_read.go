@@ -47,11 +47,10 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) operation
 		return p.getRefusal(replica.OutcomeOverloaded)
 	}
 	var movedReply *operation.Reply
-	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
+	snapshot, err := p.openViewAfter(ctx, statemachine.ViewOptions{}, func() {
 		if p.replica.CheckClaims(read.operation.Claims, true) != replica.ClaimValid {
 			movedReply = new(p.getRefusal(replica.OutcomeMoved))
 		}
-		p.options.Machine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
 	})
 	if err != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)

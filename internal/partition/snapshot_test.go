@@ -38,7 +38,7 @@ func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *statemac
 
 	snapshots := make(chan *statemachine.Snapshot)
 	stateMachine.Checkpoint(fetchedPosition, nil)
-	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
+	stateMachine.OpenView(statemachine.ViewOptions{}, func(snapshot *statemachine.Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	defer snapshot.Close()
 	var stream bytes.Buffer

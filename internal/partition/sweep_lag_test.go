@@ -26,7 +26,7 @@ func TestLateBacklogOfRefundsGetsTheWholeSweep(t *testing.T) {
 	}
 	machine.Checkpoint(position, nil)
 	snapshots := make(chan *statemachine.Snapshot, 1)
-	machine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot }) // The store then has the rows.
+	machine.OpenView(statemachine.ViewOptions{}, func(snapshot *statemachine.Snapshot, _ error) { snapshots <- snapshot }) // The store then has the rows.
 	testutil.ReceiveValue(t, snapshots).Close()
 
 	for _, step := range []struct {

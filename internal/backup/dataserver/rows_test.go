@@ -71,7 +71,7 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 	}
 	stateMachine.Checkpoint(position, nil)
 	snapshots := make(chan *statemachine.Snapshot, 1)
-	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
+	stateMachine.OpenView(statemachine.ViewOptions{}, func(snapshot *statemachine.Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := testutil.ReceiveValue(t, snapshots)
 	defer snapshot.Close()
 
@@ -109,7 +109,7 @@ func TestExportOmitsRefundOfCounterThatAnAcceptedStepHasEnded(t *testing.T) {
 	}
 	stateMachine.Checkpoint(position, nil)
 	snapshots := make(chan *statemachine.Snapshot, 1)
-	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
+	stateMachine.OpenView(statemachine.ViewOptions{}, func(snapshot *statemachine.Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := testutil.ReceiveValue(t, snapshots)
 	defer snapshot.Close()
 

@@ -142,7 +142,7 @@ func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, o
 	if err != nil {
 		return err
 	}
-	snapshot, err := source.TakeSnapshot(ctx, order.Position{})
+	snapshot, err := source.OpenView(ctx, statemachine.ViewOptions{})
 	if err != nil {
 		return err
 	}
@@ -178,7 +178,7 @@ func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, o
 
 // importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
 func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition, step command.SlotMigrationStep) error {
-	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots, nil)
+	snapshot, err := source.OpenView(ctx, statemachine.ViewOptions{TrackedSlots: step.Slots})
 	if err != nil {
 		return err
 	}
@@ -200,7 +200,7 @@ func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition,
 			}
 		}
 		start = time.Now()
-		newer, err := source.TakeTrackedSnapshot(ctx, step.Slots, snapshot)
+		newer, err := source.OpenView(ctx, statemachine.ViewOptions{TrackedSlots: step.Slots, Previous: snapshot})
 		if err != nil {
 			return err
 		}

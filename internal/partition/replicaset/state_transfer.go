@@ -9,7 +9,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -38,7 +37,7 @@ func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, sourc
 	if err != nil {
 		return nil, err
 	}
-	rows, err := local.TakeSnapshot(ctx, order.Position{})
+	rows, err := local.OpenView(ctx, statemachine.ViewOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +60,7 @@ func (s *Set) sendSnapshot(ctx context.Context, id placement.PartitionID, connec
 	if err != nil {
 		return err
 	}
-	snapshot, err := source.TakeSnapshotWithChanges(ctx)
+	snapshot, err := source.OpenView(ctx, statemachine.ViewOptions{StreamsChanges: true})
 	if err != nil {
 		return err
 	}

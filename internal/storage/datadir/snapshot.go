@@ -26,7 +26,7 @@ func (d *Directory) OpenSnapshot(id placement.PartitionID) (*statemachine.Snapsh
 		return nil, err
 	}
 	snapshots := make(chan *statemachine.Snapshot, 1)
-	opened.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
+	opened.OpenView(statemachine.ViewOptions{}, func(snapshot *statemachine.Snapshot, _ error) { snapshots <- snapshot })
 	if err := opened.Close(); err != nil {
 		return nil, err
 	}

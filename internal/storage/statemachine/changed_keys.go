@@ -12,17 +12,19 @@ import (
 // tokenEntryBytes is about the memory of an entry of changedTokens, without its key and value.
 const tokenEntryBytes = 64
 
-// TakeTrackedSnapshot is like TakeSnapshot, but the snapshot notes which records and tokens of slots change after it. previous,
-// unless it is nil, notes no change after the new snapshot, its successor.
-func (m *Machine) TakeTrackedSnapshot(slots slotmap.Table, previous *Snapshot, deliver func(*Snapshot)) {
-	if m.SubmitRows(); previous != nil {
-		m.jobs <- func() {
-			m.changeQueues = slices.DeleteFunc(m.changeQueues, func(q *changeQueue) bool { return q == previous.changes })
-		}
-	}
+// startTracking returns the queue of a snapshot with ViewOptions.TrackedSlots.
+func (m *Machine) startTracking(slots slotmap.Table) *changeQueue {
 	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedTokens: map[string][]byte{}}
 	m.trackedChanges.Store(changes)
-	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: changes}, deliver)
+	return changes
+}
+
+// endTracking makes previous note no change above the last checkpoint.
+func (m *Machine) endTracking(previous *Snapshot) {
+	m.SubmitRows()
+	m.jobs <- func() {
+		m.changeQueues = slices.DeleteFunc(m.changeQueues, func(q *changeQueue) bool { return q == previous.changes })
+	}
 }
 
 // omitTrackedSlots returns slots without those that the latest tracked snapshot still tracks. Any goroutine may call it.

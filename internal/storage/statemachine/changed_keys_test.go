@@ -27,7 +27,7 @@ func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot
 		}
 		source.Checkpoint(getPosition(source.index), nil)
 		snapshots := make(chan *Snapshot, 1)
-		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, last, func(snapshot *Snapshot) { snapshots <- snapshot })
+		source.OpenView(ViewOptions{TrackedSlots: slotmap.Table{{First: slot, Last: slot, Version: 2}}, Previous: last}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 		last = testutil.ReceiveValue(t, snapshots)
 		t.Cleanup(last.Close)
 		return last
@@ -70,7 +70,7 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	}
 	takeSnapshot := func(previous *Snapshot) *Snapshot {
 		snapshots := make(chan *Snapshot, 1)
-		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, previous, func(snapshot *Snapshot) { snapshots <- snapshot })
+		source.OpenView(ViewOptions{TrackedSlots: slotmap.Table{{First: slot, Last: slot, Version: 2}}, Previous: previous}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 		snapshot := testutil.ReceiveValue(t, snapshots)
 		t.Cleanup(snapshot.Close)
 		return snapshot

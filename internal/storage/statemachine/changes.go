@@ -115,14 +115,13 @@ func (q *changeQueue) takeOldest() (path string, batches []changeBatch, err erro
 	return "", batches, q.err
 }
 
-// TakeSnapshotWithChanges is like TakeSnapshot, but the snapshot's stream also carries the checkpoints
-// that reach the store until it ends. The receiver then needs no log from the time of the transfer.
-func (m *Machine) TakeSnapshotWithChanges(deliver func(*Snapshot)) {
+// newTransferQueue returns the queue of a snapshot with ViewOptions.StreamsChanges.
+func (m *Machine) newTransferQueue() *changeQueue {
 	m.transferCount++
 	fileSystem := m.options.FileSystem
 	queue := &changeQueue{spill: changeSpill{fileSystem: fileSystem, pathPrefix: fileSystem.PathJoin(m.spillDirectory, strconv.Itoa(m.transferCount))}}
 	m.jobs <- func() { queue.spill.limitBytes = max(m.store.GetSizeBytes(), minSpillLimitBytes) }
-	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: queue}, deliver)
+	return queue
 }
 
 // publishBatch runs on the writer.

@@ -50,7 +50,7 @@ func (s *changingSource) changeRows(writeCount, valueSize int) {
 
 func (s *changingSource) takeSnapshotWithChanges(t *testing.T) *Snapshot {
 	snapshots := make(chan *Snapshot, 1)
-	s.TakeSnapshotWithChanges(func(snapshot *Snapshot) { snapshots <- snapshot })
+	s.OpenView(ViewOptions{StreamsChanges: true}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	t.Cleanup(snapshot.Close)
 	return snapshot

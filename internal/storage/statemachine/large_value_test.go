@@ -132,7 +132,7 @@ func TestLargeValuesBehaveAsWholeRows(t *testing.T) {
 			"checkpoint": func(r *rapid.T) {
 				index := rapid.IntRange(0, len(positions)-1).Draw(r, "index")
 				snapshotPosition, snapshots := rapid.SampledFrom(positions[:index+1]).Draw(r, "snapshot"), make(chan *Snapshot)
-				d.TakeSnapshotAt(snapshotPosition, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
+				d.OpenView(ViewOptions{Position: snapshotPosition}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 				positions = positions[index:]
 				d.Checkpoint(positions[0], nil)
 				d.SubmitRows()

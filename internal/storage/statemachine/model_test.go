@@ -121,7 +121,7 @@ func openMachine(t rapid.TB, disk *disktest.Disk, limits memoryLimits) (*Machine
 
 func takeSnapshot(m *Machine) *Snapshot {
 	snapshots := make(chan *Snapshot, 1)
-	m.TakeSnapshot(func(snapshot *Snapshot) { snapshots <- snapshot })
+	m.OpenView(ViewOptions{}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	return <-snapshots
 }
 
@@ -235,7 +235,7 @@ func (r *replica) requestSnapshot(t *rapid.T) {
 	if r.snapshots[index] == nil {
 		results := make(chan snapshotResult, 1)
 		r.snapshots[index] = results
-		r.machine.TakeSnapshotAt(getPosition(index), func(snapshot *Snapshot, err error) { results <- snapshotResult{snapshot, err} })
+		r.machine.OpenView(ViewOptions{Position: getPosition(index)}, func(snapshot *Snapshot, err error) { results <- snapshotResult{snapshot, err} })
 	}
 }
 

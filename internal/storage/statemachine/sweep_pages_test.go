@@ -22,7 +22,7 @@ func TestPageSweepOmitsSlotsWhileTheyAreCopied(t *testing.T) {
 	d.Checkpoint(d.position, nil)
 	moving, staying := slotmap.GetSlot([]byte("moving")), slotmap.GetSlot([]byte("staying"))
 	snapshots := make(chan *Snapshot, 1)
-	d.TakeTrackedSnapshot(slotmap.Table{{First: moving, Last: moving, Version: 2}}, nil, func(snapshot *Snapshot) { snapshots <- snapshot })
+	d.OpenView(ViewOptions{TrackedSlots: slotmap.Table{{First: moving, Last: moving, Version: 2}}}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := testutil.ReceiveValue(t, snapshots)
 	defer snapshot.Close()
 	listSweptSlots := func() (slots []uint16) {

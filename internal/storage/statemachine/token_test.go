@@ -132,7 +132,7 @@ func listRows(scanner rowformat.RowScanner, from, to []byte) (rows []string) {
 
 func (d *tokenDriver) requireModelRows() {
 	snapshots := make(chan *Snapshot, 1)
-	d.TakeSnapshotAt(d.position, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
+	d.OpenView(ViewOptions{Position: d.position}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	d.advanceTime(time.Millisecond)
 	d.Checkpoint(d.position, nil)
 	snapshot := <-snapshots
@@ -167,7 +167,7 @@ func (d *tokenDriver) crashDuringFlush(operationIndex int64, unsyncedPercent int
 // transferState continues on a new machine, from a snapshot whose stream carries the batches of applyChanges.
 func (d *tokenDriver) transferState(applyChanges func()) {
 	snapshots := make(chan *Snapshot, 1)
-	d.TakeSnapshotWithChanges(func(snapshot *Snapshot) { snapshots <- snapshot })
+	d.OpenView(ViewOptions{StreamsChanges: true}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	applyChanges()
 	flushAndWait(d.Machine)
@@ -373,7 +373,7 @@ func TestStreamedBatchWritesTokensAndTheBound(t *testing.T) {
 func TestTokenIndexOfAReceivedSnapshotCountsTowardTheCache(t *testing.T) {
 	source, receiver, snapshots := newTokenDriver(t, largeLimits), newTokenDriver(t, largeLimits), make(chan *Snapshot)
 	source.useTokens(0, 1000)
-	source.TakeSnapshot(func(snapshot *Snapshot) { snapshots <- snapshot })
+	source.OpenView(ViewOptions{}, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	defer snapshot.Close()
 	var stream bytes.Buffer
