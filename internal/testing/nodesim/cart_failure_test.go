@@ -149,8 +149,8 @@ func (p procedure) requirePromptReply(m *Machine, expected string, arguments ...
 func TestPartitionServesOtherKeysWhileItsPartnerHasNoMajority(t *testing.T) {
 	runBootstrappedProcedure(t, outageSiteCount, len(partitionTags), func(t *testing.T, p procedure) {
 		m, blockedKey := p.Sites[1][0], fmt.Sprint("{b}", outageCartCount-1)
-		p.waitForReply(m, "[", "FCALL", "onetrip_exec", 3, blockedKey, "{b}hold", "{b}free",
-			5, "SET", 1, "expiring", "PX", 8000, 5, "SET", 2, "held", "PX", 8000, 2, "DECR", 3, 4, "ONEXPIRE", 2, 3, 1)
+		p.waitForReply(m, "[", "FCALL", "onetrip_exec", 4, blockedKey, "{b}hold", "{b}free", "{b}returned", // Keys with refunds share a sweep.
+			5, "SET", 1, "expiring", "PX", 8000, 4, "ONEXPIRE", 1, 4, 1, 5, "SET", 2, "held", "PX", 8000, 2, "DECR", 3, 4, "ONEXPIRE", 2, 3, 1)
 		tags, isAcknowledged := p.failPartner((*Machine).Kill)
 		for index := range 20 {
 			p.requirePromptReply(m, "OK", "MSET", "{b}other", index, "{c}other", index)
