@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/client"
@@ -86,6 +89,26 @@ func TestStepsAndTokensOnCluster(t *testing.T) {
 		t.Error("Read ran a write")
 	}
 	requireReplies("[5]")(c.Read(ctx, client.Get("{a}stock")))
+}
+
+func TestClientUsesTLSAndLogin(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{IsSecure: true})
+	credentials, err := localcluster.LoadCredentials(cluster.GetDataDirectory())
+	testutil.RequireNoError(t, err)
+	runWrite := func(tlsConfig *tls.Config, password string, retryTimeout time.Duration) error {
+		options := client.Options{Sites: []client.Site{{ClientAddresses: []string{cluster.GetFile().Nodes[0].ClientAddress}}}, RetryTimeout: retryTimeout, HedgeDelay: time.Hour}
+		options.Redis.TLSConfig, options.Redis.Username, options.Redis.Password = tlsConfig, credentials.User, password
+		_, err := newClient(t, options).Run(t.Context(), client.Delete("a"))
+		return err
+	}
+	testutil.RequireNoError(t, runWrite(credentials.TLS, string(credentials.Password), client.MaxRetryTimeout))
+	if err := runWrite(credentials.TLS, "wrong", client.MaxRetryTimeout); !redis.HasErrorPrefix(err, "WRONGPASS") {
+		t.Errorf("a wrong password gave %v, expected WRONGPASS", err)
+	}
+	err = runWrite(&tls.Config{RootCAs: x509.NewCertPool()}, string(credentials.Password), time.Millisecond)
+	if !errors.As(err, new(*client.RefusedError)) || !errors.As(err, new(*tls.CertificateVerificationError)) {
+		t.Errorf("an unknown CA gave %v, expected a refusal that names it", err)
+	}
 }
 
 // appender appends 0, 1, 2 and so on to its lists, each after the reply to the last.

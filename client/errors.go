@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -81,7 +82,7 @@ func classifyError(err error) outcome {
 		}
 		return outcomeRejected
 	}
-	if networkError, isNetwork := errors.AsType[*net.OpError](err); isNetwork && networkError.Op == "dial" {
+	if networkError, isNetwork := errors.AsType[*net.OpError](err); isNetwork && networkError.Op == "dial" || errors.As(err, new(*tls.CertificateVerificationError)) {
 		return outcomeUnavailable
 	}
 	if errors.Is(err, redis.ErrClosed) {

@@ -31,7 +31,7 @@ Three sites 60 ms apart with two nodes each, 16 callers, a quarter of them with 
 | Paused | 758 ms | 162 ms | 520 ms |
 | Cut off | 753 ms | 166 ms | 520 ms |
 
-Every list had each value once and in order, after the site had returned. A call to another site costs two more round trips than one there, for its new connection, and three with TLS. With a next site 130 ms away and a floor of 150 ms that is about 1.2 s, by estimate.
+On ring7 with one node a site, a client in Tokyo with Singapore next took at most 0.69 s (killed), 0.89 s (paused) and 0.93 s (cut off), in two runs. Every list had each value once and in order, after the site had returned. A call to another site costs two more round trips than one there, for its new connection, and three with TLS. If the next site is silent too, the third attempt starts only after 1.5 s.
 
 ## Changed tests
 

@@ -39,6 +39,21 @@ A `-MOVED` from the substitute to itself would cover the first case. It was not 
 `TestLibrariesFollowOwnersThroughResizeAndNodeFailure` runs go-redis, ioredis, node-redis, valkey-glide and redis-py, the last with and without pipelines. In one run of about 400 rounds each, the resize gave no error and no reordering.
 The crash gave each at most two errors, every write ran once, and all had left the dead node after 1.3 s. After both events every library returned to no forwarded command.
 
+`TestHoldLatencyByClient` sent 30,000 holds a second to 600 shows, on ring7 with two nodes a site and an idle 32-core machine, with `GOGC=400` for the clients. All clients ran in one process, one kind after another, for 15 s each, of which the first 5 s are not counted.
+No hold failed, and no operation was forwarded. Three runs at 54d3958d, with 1.1%, 1.0% and 0.04% of the time stolen:
+
+| Client | Mean, floors | p99 |
+| --- | --- | --- |
+| `onetrip bench` | 1.170, 1.159, 1.147 | 1.43, 1.42, 1.40 |
+| go-redis `ClusterClient`, `PoolSize: 1024` | 1.152, 1.144, 1.134 | 1.41, 1.40, 1.39 |
+| Package `client` | 1.150, 1.151, 1.132 | 1.44, 1.42, 1.38 |
+| go-redis's full-duplex autopipeline, `FullDuplexMaxHold` of an hour | 1.240, 1.234, 1.228 | 1.45, 1.43, 1.42 |
+
+- **One connection a master costs 0.09 floors even at the owner.** Its replies wait for the contended holds before them. ioredis and node-redis also have one, but were not timed.
+- With the default `FullDuplexMaxHold`, the autopipeline's p99 was 1.9 to 2.0. It drains its connection every 5 s.
+- The first attempt, at f439be7f, started at the full rate with empty pools, and skipped 3 s. go-redis with `PoolSize: 2048` exhausted the process's 20,000 descriptors. Package `client`, which ran next, took 1.12 / 1.37, 1.20 / 3.15 and 1.23 / 2.95, beside the benchmark's 1.12 / 1.37.
+  The rate now rises over the first 3.75 s. So a step onto cold pools is a weak point of a connection for each call. Its cause was not isolated.
+
 ## The benchmark
 
 `--routing topology` loads what go-redis is shown, and reloads it each second. Its connections start with two pipelined requests, so that they are forwarded and need no code for `-MOVED`.
