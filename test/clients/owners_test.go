@@ -136,9 +136,7 @@ func TestLibrariesFollowOwnersThroughResizeAndNodeFailure(t *testing.T) {
 	cluster := startOwnersCluster(t, 2)
 	appenders := cluster.startAppenders()
 	appendDuring(t, appenders, func() {})
-	if count := countForwardedOperations(t, cluster.listNodes()); count != 0 {
-		t.Fatalf("the nodes have forwarded %v operations, expected none", count)
-	}
+	cluster.requireDirectRouting(appenders)
 
 	appendDuring(t, appenders, func() { cluster.ApplyFault("resize", "3") })
 	cluster.requireDirectRouting(appenders)
@@ -164,6 +162,12 @@ func TestLibrariesFollowOwnersThroughResizeAndNodeFailure(t *testing.T) {
 func TestPhpredisClusterRunsNoPartOfAnInterruptedMultiAtOwners(t *testing.T) {
 	t.Parallel()
 	cluster, executable := startOwnersCluster(t, 3), clustertest.BuildExecutable(t)
+	for index, foreignKey := range []string{"a", "b", "b"} {
+		address := cluster.listShardAddresses()[index]
+		client := newPlainClient(t, &redis.Options{Addr: address})
+		// A node that was a substitute during the start redirects nothing for some time.
+		testutil.WaitUntil(t, address+" redirects", func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), foreignKey).Err(), "MOVED") })
+	}
 	seed := cluster.listShardAddresses()[1]
 	// The keys are in the slots 3300 and 15495, of the first and the last master.
 	for _, seat := range []string{"{b}closed", "{a}closed"} {
