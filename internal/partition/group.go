@@ -41,6 +41,9 @@ func (p *Partition) mayTouchLongValues(write *command.Operation) bool {
 
 func (p *Partition) startGroup() {
 	g := &p.group
+	for index := range g.admitted {
+		p.replica.PrefetchSubmission(g.admitted[index].getSessionID(), g.admitted[index].operation.Keys)
+	}
 	if len(g.writePayloads) > 0 {
 		p.getDryRunner().PrefetchMemory(g.writePayloads)
 	}

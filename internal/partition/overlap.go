@@ -26,12 +26,12 @@ type heldResult struct {
 	replica.Result
 }
 
-func (p *Partition) receiveResult(started *startedOperation, result replica.Result) {
-	if p.overlap.isHoldingResults {
-		cacheline.Prefetch(started)
-		p.overlap.results = append(p.overlap.results, heldResult{started, result})
+func (s *startedOperation) receiveResult(result replica.Result) {
+	cacheline.PrefetchCallback(s.done)
+	if p := s.partition; p.overlap.isHoldingResults {
+		p.overlap.results = append(p.overlap.results, heldResult{s, result})
 	} else {
-		p.finishOperation(started, result)
+		p.finishOperation(s, result)
 	}
 }
 

@@ -18,7 +18,8 @@ const maxFreeRequests = 1 << 12
 //  1. A request finishes once, and after its answer.
 //  2. count and byteCount are the number and payload size of the unfinished requests.
 type requestTable struct {
-	reachedTime order.Timestamp // computeReachedTime of the last flush
+	prefetchedRequests []*request      // a buffer
+	reachedTime        order.Timestamp // computeReachedTime of the last flush
 
 	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
 	timeouts           []*request               // in deadline order
@@ -114,7 +115,6 @@ func (t *requestTable) linkPredecessors(q *request) {
 	if q.Session == (SessionID{}) {
 		return
 	}
-	t.prefetchSessionSlots(q)
 	if q.MayBecomeSlotWide || t.slots.leaderCount > 0 {
 		t.linkSlotPredecessors(q)
 	}

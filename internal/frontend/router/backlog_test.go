@@ -23,7 +23,7 @@ func changeFallbackRouteOfBacklog(t *testing.T, waitDuration time.Duration) (max
 	s.nodes[5].isServing = false
 	for range time.Second / simulatedStep {
 		s.runFor(simulatedStep)
-		maxOutstandingCount = max(maxOutstandingCount, len(nextLink.outstanding))
+		maxOutstandingCount = max(maxOutstandingCount, len(nextLink.outstanding.listRequests()))
 	}
 	if maxOutstandingCount > maxExpectedCount {
 		t.Errorf("after a wait of %v, %d writes were outstanding on the second detour; expected at most %d", waitDuration, maxOutstandingCount, maxExpectedCount)

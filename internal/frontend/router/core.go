@@ -100,7 +100,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		lostKeyCounts:    map[sessionKey]int{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
-			owners: listOwners(nil), holds: map[operation.Session]*hold{}, spanningReads: map[operation.Session]map[order.KeyHash]*spanningRead{},
+			holds: map[operation.Session]*hold{}, spanningReads: map[operation.Session]map[order.KeyHash]*spanningRead{},
 			slotReadIndexes:    map[operation.Session]slotReadIndex{},
 			remoteTransactions: map[operation.Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},

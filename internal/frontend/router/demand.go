@@ -56,7 +56,7 @@ func (c *core) useLink(l *link) {
 
 // isInUse reports whether this end needs the peer's heartbeats.
 func (c *core) isInUse(l *link) bool {
-	return l.isPeer && !l.isOnDemand || c.now < l.demand.endTime || len(l.outstanding) > 0
+	return l.isPeer && !l.isOnDemand || c.now < l.demand.endTime || !l.outstanding.isEmpty()
 }
 
 func (c *core) isOpening(l *link) bool {

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -40,11 +38,11 @@ func TestSessionFollowsItsTransactionOnlyWhileThatNeedsAnotherSite(t *testing.T)
 		s.expectSent()
 		local.isServing = true
 		s.submitLines(laterLine)
-		if s.expectSent(); len(remote.outstanding) != 3 {
-			t.Fatalf("with %q, the fallback route has %d requests; expected 3, from before this site served", laterLine, len(remote.outstanding))
+		if s.expectSent(); len(remote.outstanding.listRequests()) != 3 {
+			t.Fatalf("with %q, the fallback route has %d requests; expected 3, from before this site served", laterLine, len(remote.outstanding.listRequests()))
 		}
-		for _, number := range slices.Sorted(maps.Keys(remote.outstanding)) {
-			s.receiveReply(remote.outstanding[number], replyOK)
+		for _, outstanding := range remote.outstanding.listRequests() {
+			s.receiveReply(outstanding, replyOK)
 		}
 		s.expectSent(expectedSent...)
 	}

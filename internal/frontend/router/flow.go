@@ -181,7 +181,7 @@ func (f *flow) removeFromRoute(r *request) {
 		f.outstandingCount--
 		f.outstandingBytes -= len(r.operation.Payload)
 		if f.route.link != nil {
-			delete(f.route.link.outstanding, r.number)
+			f.route.link.outstanding.removeRequest(r)
 		}
 	}
 }

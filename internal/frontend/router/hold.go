@@ -130,7 +130,7 @@ func (c *core) expireHolds() {
 
 // hasRoutableTask reports whether a task of h has no claim on a slot whose owner is still unknown.
 func (c *core) hasRoutableTask(h *hold) bool {
-	lacksOwner := func(claim slotmap.Run) bool { return c.owners[claim.First].Version == 0 }
+	lacksOwner := func(claim slotmap.Run) bool { return c.findClaim(claim.First).Version == 0 }
 	for index := range h.tasks {
 		if !slices.ContainsFunc(h.tasks[index].operation.Claims, lacksOwner) {
 			return true

@@ -11,7 +11,7 @@ func TestTickRoutesNoTaskAgainWhileItsOwnerIsUnknown(t *testing.T) {
 	const tickCount, tasksPerTick = 100, 10
 	s := newSlotScript(t)
 	table := s.table
-	s.table, s.owners = nil, listOwners(nil)
+	s.table = nil
 	session, routedCount, maxKeyCount := operation.Session{Number: 1}, 0, 0
 	for tick := range tickCount {
 		for index := range tasksPerTick {

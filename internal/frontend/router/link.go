@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 const (
@@ -74,7 +75,7 @@ type link struct {
 	// peerSendTime is the peer's clock at the sending of its latest message.
 	peerSendTime time.Duration
 
-	outstanding                   map[requestNumber]*request
+	outstanding                   outstandingRequests
 	nextNumber, firstUnsentNumber requestNumber
 
 	outbox         []batch
@@ -86,11 +87,10 @@ type link struct {
 
 func newLink(peer config.NodeID) *link {
 	return &link{
-		peer:        peer,
-		isRemote:    true,
-		roundTrip:   unmeasuredRoundTrip,
-		ownToken:    token(rand.Uint64()),
-		outstanding: map[requestNumber]*request{},
+		peer:      peer,
+		isRemote:  true,
+		roundTrip: unmeasuredRoundTrip,
+		ownToken:  token(rand.Uint64()),
 	}
 }
 
@@ -110,7 +110,7 @@ func (c *core) checkSilence(l *link) {
 	if c.now >= l.suspicionTime {
 		l.isReceiving, l.isReachable = false, false
 	}
-	if c.now >= l.abandonTime && len(l.outstanding) > 0 {
+	if c.now >= l.abandonTime && !l.outstanding.isEmpty() {
 		c.resetLink(l)
 	}
 }
@@ -139,8 +139,8 @@ func (c *core) abandonEntries(l *link) {
 	l.isReachable = false
 	l.revokeLease()
 	c.clearOutbox(l)
-	for _, outstanding := range l.outstanding {
-		c.recoverFlow(outstanding.flow, l.firstUnsentNumber) // deletes all of the flow's requests from the map
+	for !l.outstanding.isEmpty() {
+		c.recoverFlow(l.outstanding.requests[0].flow, l.firstUnsentNumber) // removes all of the flow's requests
 	}
 	c.scheduleHeartbeat(l)
 }
@@ -178,8 +178,11 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 	}
 	c.renewLease(l, &received)
 	l.isReachable = isReachable
-	for index := range entries {
-		c.receiveEntry(l, &entries[index], received.clockOffset, received.echoedSendTime)
+	for group := range slices.Chunk(entries, replyBatchSize) {
+		l.prefetchAnsweredRequests(group)
+		for index := range group {
+			c.receiveEntry(l, &group[index], received.clockOffset, received.echoedSendTime)
+		}
 	}
 	c.openRequestedLinks(received.requested)
 	if hasNewRoutes {
@@ -187,6 +190,20 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.advanceFlows()
 	}
 	return nil
+}
+
+func (l *link) prefetchAnsweredRequests(entries []entry) {
+	answered := make([]*request, 0, replyBatchSize)
+	for index := range entries {
+		if r := l.outstanding.findRequest(entries[index].number); r != nil && entries[index].isReply {
+			cacheline.Prefetch(r)
+			answered = append(answered, r)
+		}
+	}
+	for _, r := range answered {
+		cacheline.Prefetch(r.flow)
+		cacheline.Prefetch(r.next)
+	}
 }
 
 func (c *core) observeHeader(l *link, received *header) {
@@ -223,7 +240,7 @@ func (c *core) observeHeader(l *link, received *header) {
 
 func (c *core) receiveEntry(l *link, received *entry, peerClockOffset, echoedSendTime time.Duration) {
 	if received.isReply {
-		if outstanding := l.outstanding[received.number]; outstanding != nil {
+		if outstanding := l.outstanding.findRequest(received.number); outstanding != nil {
 			c.receiveReply(outstanding, received.reply)
 		}
 		return

@@ -22,7 +22,7 @@ func (s *slotScript) answerCut(line string) {
 	s.expectIdle()
 }
 
-func (s *slotScript) clearTable() { s.table, s.owners = nil, listOwners(nil) }
+func (s *slotScript) clearTable() { s.table = nil }
 
 func TestListingThatPrecedesTheMembershipReadsACut(t *testing.T) {
 	for _, line := range []string{"DBSIZE", "KEYS *"} {

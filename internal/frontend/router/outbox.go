@@ -36,7 +36,7 @@ type outgoingMessage struct {
 func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
-	l.outstanding[r.number] = r
+	l.outstanding.addRequest(r)
 	c.forwarded.countRequest(l, r)
 	isLastHop := !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
 	correction, _ := l.computeDeadlineCorrection(r) // canUseRoute has checked it.

@@ -18,6 +18,7 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
@@ -212,6 +214,20 @@ func (r *Router) unlockCore() {
 		r.submitToLocalsLocked()
 	}
 	r.mutex.Unlock()
+	for group := range slices.Chunk(completions, replyBatchSize) {
+		deliverCompletions(group)
+	}
+}
+
+// deliverCompletions overlaps the cache misses of the callbacks, which were last used a round trip ago.
+func deliverCompletions(completions []completion) {
+	const clientRequestBytes = 384
+	for _, completed := range completions {
+		cacheline.PrefetchCallback(completed.done)
+	}
+	for _, completed := range completions {
+		cacheline.PrefetchReceiver(completed.done, clientRequestBytes)
+	}
 	for _, completed := range completions {
 		completed.done(completed.reply)
 	}

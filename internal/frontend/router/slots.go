@@ -8,7 +8,11 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/platform/slab"
 )
+
+// claimSlabLength is the number of single claims in one allocation.
+const claimSlabLength = 64
 
 // For replicaStartTimeout, a new router assumes that a reachable replica which has not served yet is about to. Clients
 // keep their topology, so those that connect while a site starts would otherwise all stay at one node.
@@ -16,9 +20,8 @@ const replicaStartTimeout = time.Minute
 
 // slotRouting is the part of a core that maps slots to partitions.
 type slotRouting struct {
-	table slotmap.Table
-	// owners has a run for each slot, so that the claims of most operations need no allocation.
-	owners    []slotmap.Run
+	table     slotmap.Table
+	claims    slab.Allocator[slotmap.Run]
 	holds     map[operation.Session]*hold
 	taskCount uint64
 	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
@@ -31,12 +34,11 @@ type slotRouting struct {
 	isInterrupted, hasServed map[slotmap.PartitionID]bool
 }
 
-func listOwners(table slotmap.Table) []slotmap.Run {
-	owners := make([]slotmap.Run, slotmap.SlotCount)
-	for slot := range table.IterateSlots() {
-		owners[slot.First] = slot
-	}
-	return owners
+// findClaim returns the run of slot alone. The table is short, so a search is faster than the cache miss of an array by slot.
+func (s *slotRouting) findClaim(slot uint16) slotmap.Run {
+	claim := s.table.FindRun(slot)
+	claim.First, claim.Last = slot, slot
+	return claim
 }
 
 // LearnSlots merges table into the router's hints, and returns them.
@@ -108,7 +110,6 @@ func (c *core) mergeTable(table slotmap.Table) bool {
 		return false
 	}
 	c.table = c.table.Merge(table)
-	c.owners = listOwners(c.table)
 	for _, f := range c.flows {
 		for r := f.first; r != nil && !f.isForwarded; r = r.next {
 			if r.state != stateAnswered && c.table.Supersedes(r.operation.Claims) {
@@ -144,7 +145,8 @@ func (c *core) routeTask(session operation.Session, t *task) {
 
 // claimSlot sets the Claims and the Partition of an operation on one slot.
 func (c *core) claimSlot(operation *command.Operation) {
-	operation.Claims = c.owners[operation.Slot : operation.Slot+1]
+	operation.Claims = c.claims.AllocateSlice(1, claimSlabLength)
+	operation.Claims[0] = c.findClaim(operation.Slot)
 	operation.Partition = operation.Claims[0].Owner
 }
 

@@ -130,7 +130,7 @@ func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {
 	c := newSimulation(t).nodes[0].core
 	full := &throttle{creditCount: minCreditCount}
 	full.addUsage(1, testSlot, pipelineLength)
-	c.throttles[c.owners[testSlot].Owner] = full
+	c.throttles[c.findClaim(testSlot).Owner] = full
 	if isHeavyRefused, isLightRefused := c.shouldRefuse(1, testSlot), c.shouldRefuse(2, testSlot); !isHeavyRefused || isLightRefused {
 		t.Errorf("isHeavyRefused is %t and isLightRefused is %t; expected true and false", isHeavyRefused, isLightRefused)
 	}
@@ -154,7 +154,7 @@ func TestThrottlePassesQuietSlotsBesideAHotOne(t *testing.T) {
 		full.addUsage(session, 0, 1)
 	}
 	for slot := range uint16(1 + quietCount) {
-		c.throttles[c.owners[slot].Owner] = full
+		c.throttles[c.findClaim(slot).Owner] = full
 		if isRefused := c.shouldRefuse(sharedSession, slot); isRefused != (slot == 0) {
 			t.Fatalf("isRefused is %t for slot %d; expected only slot 0 to be refused", isRefused, slot)
 		} else if !isRefused {

@@ -46,9 +46,7 @@ func (c *core) routeMultiSlotTask(session operation.Session, t *task) {
 	}
 	t.operation.Claims = make(slotmap.Table, 0, len(groups))
 	for _, group := range groups {
-		run := c.owners[group.Slot]
-		run.First, run.Last = group.Slot, group.Slot
-		t.operation.Claims = t.operation.Claims.Append(run)
+		t.operation.Claims = t.operation.Claims.Append(c.findClaim(group.Slot))
 	}
 	parts := command.SplitByOwner(groups, c.table)
 	isThrottled := func(part command.Operation) bool { return c.shouldRefuse(session.Number, part.Slot) }

@@ -184,7 +184,6 @@ func (p *pipeline) linkLocked(r *request) {
 
 // completeOperation stores the reply to the operation of r with this index.
 func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
-	cacheline.Prefetch(r)
 	cacheline.Prefetch(p)
 	cacheline.Prefetch(p.writer)
 	p.mutex.Lock()

@@ -32,3 +32,19 @@ func PrefetchSlice[T any](elements []T) {
 func prefetchRange(start, size uintptr) {
 	prefetchLines(start&^(lineSize-1), start+size)
 }
+
+// closure is the start of the object to which a func value points. Its first word is the address of the code.
+type closure struct{ _, firstCaptured uintptr }
+
+func getClosure[A any](callback func(A)) *closure { return *(**closure)(unsafe.Pointer(&callback)) }
+
+// PrefetchCallback loads the closure of callback, unless that is nil.
+func PrefetchCallback[A any](callback func(A)) { Prefetch(getClosure(callback)) }
+
+// PrefetchReceiver follows PrefetchCallback. It loads size bytes of the receiver of a method value, or of the object to
+// which the first captured variable of a closure points. For any other callback it loads an arbitrary address, without a fault.
+func PrefetchReceiver[A any](callback func(A), size uintptr) {
+	if callback != nil {
+		prefetchRange(getClosure(callback).firstCaptured, size)
+	}
+}
