@@ -27,7 +27,7 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup --address ADMIN --output DIR",
 		Short: "Write a backup of a running cluster",
 		Long: "Write a backup while traffic flows. It holds every write that was acknowledged before it began,\n" +
-			"with expiry times, refunds and tokens, and each hash slot is as of one instant.\n" +
+			"with expiry times, refunds and tokens, as one consistent cut of the whole cluster: it never has half of a transaction.\n" +
 			"With --follow it then appends every change until SIGINT or SIGTERM, for restore --until.",
 		Args: cobra.NoArgs,
 	}
@@ -147,8 +147,9 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export --address ADMIN [--prefix P]",
 		Short: "Print the keys as JSON Lines",
-		Long:  "Print the keys as JSON Lines, with expiry times and refunds. Each hash slot is as of one instant.",
-		Args:  cobra.NoArgs,
+		Long: "Print the keys as JSON Lines, with expiry times and refunds, while traffic flows.\n" +
+			"They are one consistent cut of the whole cluster, which never has half of a transaction.",
+		Args: cobra.NoArgs,
 	}
 	getOptions := addTransferFlags(command)
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this `text`")

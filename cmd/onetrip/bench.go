@@ -70,11 +70,11 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	set := command.Flags()
-	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
-	addRequiredFlag(command, &flags.workloadPath, "workload", "workload file")
+	addRequiredFlag(command, &flags.clusterPath, "cluster", "the cluster's `file` cluster.json")
+	addRequiredFlag(command, &flags.workloadPath, "workload", "workload `file`")
 	addCredentialFlags(command, &options.Credentials)
 	command.AddCommand(newBenchMergeCommand(), newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
-	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
+	set.StringVar(&flags.topologyPath, "topology", "", "topology `file` that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
 	set.IntVar(&flags.keyCount, "keys", 0, "number of ordinary keys, whatever the scale (default: the workload's key_count, scaled)")
 	set.Float64Var(&flags.cartShare, "cart-share", 0, "share of a booking workload's holds that are carts of several shows (default: its cart_share)")
@@ -101,7 +101,7 @@ func newBenchCommand() *cobra.Command {
 	set.BoolVar(&flags.preloadsOnly, "preload-only", false, "store key_count keys, or the share of --site, print their prefix for --reuse and exit")
 	set.StringVar(&options.Site, "site", "", "generate the load of this site only, for 'bench merge'")
 	set.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --site: when every generator starts, such as 2030-01-02T15:04:05Z")
-	set.StringVar(&flags.recordPath, "record", "", "with --site: file for the measurements and the history")
+	set.StringVar(&flags.recordPath, "record", "", "with --site: `file` for the measurements and the history")
 	command.MarkFlagsRequiredTogether("start-at", "record")
 	command.MarkFlagsMutuallyExclusive("preload-only", "record")
 	return command

@@ -27,7 +27,7 @@ func newBenchBookingCommand() *cobra.Command {
 	var show singleShowFlags
 	flags := benchFlags{printReport: addJSONFlag(command)}
 	options := bench.Options{HistoryLimit: bench.DefaultHistoryLimit, ReplyTimeout: bench.DefaultReplyTimeout, RecoveryTimeout: bench.DefaultRecoveryTimeout}
-	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
+	addRequiredFlag(command, &flags.clusterPath, "cluster", "the cluster's `file` cluster.json")
 	addCredentialFlags(command, &options.Credentials)
 	set := command.Flags()
 	set.DurationVar(&show.duration, "duration", 30*time.Second, "length of the load")

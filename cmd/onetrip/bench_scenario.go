@@ -46,7 +46,7 @@ func newBenchCommandsCommand() *cobra.Command {
 func newScenarioCommand(name, summary string, run func(context.Context, scenario.Cluster) (*scenario.Report, error)) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster FILE", Short: summary, Args: cobra.NoArgs}
 	var clusterPath string
-	addRequiredFlag(command, &clusterPath, "cluster", "cluster.json of the cluster")
+	addRequiredFlag(command, &clusterPath, "cluster", "the cluster's `file` cluster.json")
 	var credentials security.Credentials
 	addCredentialFlags(command, &credentials)
 	printReport := addJSONFlag(command)

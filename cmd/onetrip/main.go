@@ -34,10 +34,11 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "onetrip",
-		Short:         "A geo-replicated key-value store that commits in one wide-area round trip",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:               "onetrip",
+		Short:             "A geo-replicated key-value store that commits in one wide-area round trip",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: checkPathFlags,
 	}
 	root.AddCommand(
 		newServeCommand(),

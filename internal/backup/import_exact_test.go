@@ -2,10 +2,15 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/internal/command/collection"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -44,7 +49,53 @@ func TestFieldDeadlinesAreCheckedWhateverInfoCallsThem(t *testing.T) {
 	for _, keyspace := range []string{"keys=1,subexpiry=1", "keys=1,keys_with_volatile_items=1", "keys=1"} {
 		testutil.RequireError(t, check(server, keyspace), errFieldDeadline.Error())
 	}
-	testutil.RequireNoError(t, check(startRedis(t, certificates, "--rename-command", "HPEXPIRETIME", "OTHER"), "keys=1"))
+	limited := startRedis(t, certificates, "--rename-command", "HPEXPIRETIME", "OTHER")
+	testutil.RequireNoError(t, check(limited, "keys=1"))
+	for _, keyspace := range []string{"keys=1,subexpiry=1", "keys=1,keys_with_volatile_items=10"} {
+		testutil.RequireError(t, check(limited, keyspace), "lacks HPEXPIRETIME")
+	}
+}
+
+// lifetimeHook answers FIELDTTL as Dragonfly does, for a server in which only the member "held" expires.
+type lifetimeHook struct{}
+
+func (lifetimeHook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (lifetimeHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook { return next }
+
+func (lifetimeHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return func(ctx context.Context, commands []redis.Cmder) error {
+		if commands[0].Name() != "fieldttl" {
+			return next(ctx, commands)
+		}
+		for _, request := range commands {
+			seconds := int64(-1)
+			if string(request.Args()[2].([]byte)) == "held" {
+				seconds = 600
+			}
+			request.(*redis.Cmd).SetVal(seconds)
+		}
+		return nil
+	}
+}
+
+func TestExpiringMembersOfDragonflyAreRejected(t *testing.T) {
+	server := startRedis(t, prepareRedis(t), "--rename-command", "HPEXPIRETIME", "OTHER")
+	server.AddHook(lifetimeHook{})
+	s := &redisServer{Client: server.Client}
+	for _, member := range []string{"held", "sold"} {
+		server.runCommand("SADD", "set:"+member, "free", member)
+		server.runCommand("HSET", "hash:"+member, "free", 1, member, 2)
+		for valueType, expected := range map[rowformat.ValueType]error{rowformat.TypeSet: errMemberDeadline, rowformat.TypeHash: errFieldDeadline} {
+			if member == "sold" {
+				expected = nil
+			}
+			name := fmt.Sprint(valueType, ":", member)
+			if _, err := s.receiveMembers(t.Context(), valueType, name, requestMembers(t.Context(), s, valueType, name, 0)); !errors.Is(err, expected) {
+				t.Errorf("reading %s returned %v, expected %v", name, err, expected)
+			}
+		}
+	}
 }
 
 func TestStreamWithIdempotencyRecordsIsRejected(t *testing.T) {

@@ -57,7 +57,8 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	if err != nil {
 		return nil, false, err
 	}
-	check := targetCheck{cluster: c, options: options, plan: plan, fence: previous.fence, listsDifferingKeys: !options.Overwrites}
+	check := targetCheck{cluster: c, options: options, plan: plan, fence: previous.fence, listsDifferingKeys: !options.Overwrites, sharingImports: others}
+	check.isLocationImported, check.hasFinishedPredecessor = previous.IsFinished && !previous.StartTime.IsZero(), previous.Progress.HasFinishedPredecessor
 	for _, other := range others {
 		if other, err = supersedeImport(ctx, c, other, plan); err != nil {
 			return nil, false, err
@@ -73,6 +74,8 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	needsRestart := previous.isExpired() || plan.hasRefunds && previous.Progress.IsCheckOutdated
 	// It also skips written keys that a newly passed --overwrite must replace. A new job would find its own holds in conflict.
 	needsRestart = needsRestart || options.Overwrites && previous.Progress.KeepsDifferingKeys && !plan.hasRefunds
+	// Only the check of a new job finds the keys that a finished import has left.
+	needsRestart = needsRestart || options.StaleKeys == StaleKeysDelete && previous.Progress.HasFinishedPredecessor
 	if mayResume && !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
 		if err := checkResumption(ctx, c, options, plan, previous); err != nil {
@@ -88,6 +91,7 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	}
 	j := c.newJob(previous.name, jobProgress{
 		Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: plan.hasRefunds, KeepsDifferingKeys: !options.Overwrites,
+		HasFinishedPredecessor: check.hasFinishedPredecessor,
 	})
 	j.fence = previous.fence
 	if err := replaceImportJob(ctx, c, previous.job, j, plan, check.inheritedContents); err != nil {

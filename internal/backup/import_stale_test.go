@@ -125,3 +125,32 @@ func TestAdvisedContinuationsEndAfterTwoUnfinishedImports(t *testing.T) {
 	c.runExecutable(0, append(arguments, "--continues", secondID)...)
 	c.expectReply("[new new <nil> <nil>]", "MGET", "{a}1", "{a}3", "{a}lost:first", "{a}lost:second")
 }
+
+func TestDeletionOfStaleKeysIsRefusedAfterFinishedImport(t *testing.T) {
+	runInParallel(t)
+	c := startCluster(t, 1)
+	path := writeInput(t, buildLines("sold", "{a}stock", "{b}seat"))
+	c.runExecutable(0, "import", "--input", path)
+	expectRefusal := func(path string) {
+		t.Helper()
+		output := c.runExecutable(1, "import", "--input", path, "--overwrite", "--stale-keys", "delete")
+		requireContains(t, output, "no key was imported", `key "{b}seat": the source lacks it`, "--stale-keys keep")
+	}
+	restocked := buildLines("restocked", "{a}stock")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(restocked), 0o600))
+	expectRefusal(path)
+	expectRefusal(writeInput(t, restocked))
+	c.cancelBefore(recordedRequest.isChunk, func(ctx context.Context, options Options) error {
+		source, err := OpenFileSource(path)
+		testutil.RequireNoError(t, err)
+		defer func() { _ = source.Close() }()
+		_, err = Import(ctx, ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, source)
+		return err
+	})
+	expectRefusal(path)
+	c.expectReply("[sold sold]", "MGET", "{a}stock", "{b}seat")
+
+	c.runCommands([]any{"DEL", "{b}seat"})
+	c.runExecutable(0, "import", "--input", path, "--overwrite", "--stale-keys", "delete")
+	c.expectReply("[restocked <nil>]", "MGET", "{a}stock", "{b}seat")
+}

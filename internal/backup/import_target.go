@@ -51,6 +51,12 @@ type targetCheck struct {
 	previous *earlierImport
 	// similarImports are unfinished ones of other locations, from which the source may have moved.
 	similarImports []*earlierImport
+	// sharingImports are all unfinished ones of other locations that have a key of the source.
+	sharingImports []*earlierImport
+	// isLocationImported means that the last import of the source's location has finished.
+	isLocationImported bool
+	// hasFinishedPredecessor means that the cluster had keys of the source before any unfinished import. checkUnlistedKey sets it.
+	hasFinishedPredecessor bool
 	// isStarted means that the source's keys may be in the cluster.
 	isStarted bool
 	// listsDifferingKeys adds listDifferingKeys to checkPart.
@@ -68,6 +74,9 @@ type targetCheck struct {
 	// ambiguous, unless nil, is one of similarImports that has stored a key which the source lacks.
 	ambiguous                     *earlierImport
 	conflictCount, differingCount int
+	// unlistedNames has some keys that neither the source nor an unfinished import has, and unlistedCount counts all.
+	unlistedNames []string
+	unlistedCount int
 	// storedCounters are those of plan.externalCounters that the cluster has.
 	storedCounters []string
 }
@@ -78,6 +87,11 @@ func (t *targetCheck) listEarlierImports() []*earlierImport {
 		return t.similarImports
 	}
 	return append([]*earlierImport{t.previous}, t.similarImports...)
+}
+
+// mayHaveStaleKeys reports whether the check needs all keys of the cluster.
+func (t *targetCheck) mayHaveStaleKeys() bool {
+	return !t.isStarted && (len(t.listEarlierImports()) > 0 || t.options.StaleKeys == StaleKeysDelete)
 }
 
 // prepareCluster returns an error if the import must not start. Otherwise it applies the StaleKeyPolicy.
@@ -99,6 +113,8 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	switch differingErr := t.describeDifferingKeys(); {
 	case err != nil:
 		return errors.Join(differingErr, err)
+	case (t.isLocationImported || t.hasFinishedPredecessor) && t.unlistedCount > 0:
+		return errors.Join(differingErr, t.listUnlistedKeys())
 	case differingErr != nil:
 		return errors.Join(differingErr, t.describeStaleKeys())
 	case t.ambiguous != nil && t.options.Continues != "" && t.options.StaleKeys == StaleKeysDelete:
@@ -129,7 +145,7 @@ func (t *targetCheck) deleteStaleRows(ctx context.Context) error {
 
 // checkConflicts scans the cluster before the import's first chunk, and fails if that could repeat or lose a refund.
 func (t *targetCheck) checkConflicts(ctx context.Context) error {
-	if err := t.checkKeys(ctx, admin.RowRead{KeepsVoidRefunds: true, IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
+	if err := t.checkKeys(ctx, admin.RowRead{KeepsVoidRefunds: true, IsRefundsOnly: !t.mayHaveStaleKeys() && len(t.plan.externalCounters) == 0}); err != nil {
 		return err
 	}
 	switch err := t.checkStoredCounters(ctx); {
@@ -194,7 +210,7 @@ func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *i
 
 // checkKeys checks the keys that read selects, and those that listDifferingKeys needs.
 func (t *targetCheck) checkKeys(ctx context.Context, read admin.RowRead) error {
-	if t.listsDifferingKeys {
+	if t.listsDifferingKeys || t.isLocationImported {
 		read.WholeSlots = t.plan.slots
 	}
 	return t.scanCluster(ctx, read, t.checkPart)
@@ -208,11 +224,10 @@ func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead, check
 		defer t.mutex.Unlock()
 		return checkPart(received, file)
 	}
-	mayHaveStaleKeys := !t.isStarted && len(t.listEarlierImports()) > 0
 	d := download{
 		cluster: t.cluster, read: read, createFile: createTemporaryFile, openStream: readFromCluster, usePart: usePart,
 		bar:              progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
-		isSegmentSkipped: func(segment int) bool { return !mayHaveStaleKeys && t.plan.parts[segment].KeyCount == 0 },
+		isSegmentSkipped: func(segment int) bool { return !t.mayHaveStaleKeys() && t.plan.parts[segment].KeyCount == 0 },
 	}
 	err := d.readSegments(ctx)
 	d.bar.Finish(err)
@@ -237,9 +252,11 @@ func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
 
 func (t *targetCheck) checkRow(key rowformat.Key, row rowformat.Row, nowMilliseconds int64) error {
 	isReplaced := t.plan.names.hasName(key.Name)
-	switch {
-	case isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted:
+	if isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted {
 		return nil
+	}
+	t.checkUnlistedKey(key.Name, isReplaced)
+	switch {
 	case isReplaced && row.HasRefunds():
 		return t.addConflict(key.Name, errors.New("it has a pending refund, and the import would replace it"))
 	case t.isStarted: // The stale keys were handled when the job began.

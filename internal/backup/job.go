@@ -66,6 +66,8 @@ type jobProgress struct {
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 	// KeepsDifferingKeys means that an import began without ImportOptions.Overwrites.
 	KeepsDifferingKeys bool `json:"keeps_differing_keys,omitempty"`
+	// HasFinishedPredecessor means that the cluster had keys of the source before this import, as from a finished one, which lists none.
+	HasFinishedPredecessor bool `json:"has_finished_predecessor,omitempty"`
 	// Location is that of an import's source.
 	Location string `json:"location,omitempty"`
 }

@@ -1,12 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/redis/go-redis/v9"
 
@@ -66,6 +61,8 @@ func (s *redisServer) receiveMembers(ctx context.Context, valueType rowformat.Va
 		}
 		if err == nil && cursor == 0 && valueType == rowformat.TypeHash {
 			err = s.checkFieldDeadlines(ctx, name, members)
+		} else if err == nil && cursor == 0 && valueType == rowformat.TypeSet {
+			_, err = s.checkMemberLifetimes(ctx, name, members, errMemberDeadline)
 		}
 		switch {
 		case err != nil:
@@ -94,28 +91,4 @@ func appendRedisMembers(members []collection.Member, valueType rowformat.ValueTy
 		members = append(members, member)
 	}
 	return members, err
-}
-
-var errFieldDeadline = errors.New("a field of this hash has its own expiry, which Onetrip does not support")
-
-// checkFieldDeadlines returns errFieldDeadline if HEXPIRE has applied to one of fields, which an import would make permanent.
-func (s *redisServer) checkFieldDeadlines(ctx context.Context, name string, fields []collection.Member) error {
-	database := s.info["Keyspace"][fmt.Sprint("db", s.Options().DB)]
-	if s.lacksFieldDeadlines || strings.Contains(database, "subexpiry=0") || strings.Contains(database, "keys_with_volatile_items=0") { // Redis and Valkey
-		return nil
-	}
-	for batch := range slices.Chunk(fields, redisMemberCount) {
-		names := make([]string, len(batch))
-		for index, field := range batch {
-			names[index] = string(field.Name)
-		}
-		deadlines, err := s.HPExpireTime(ctx, name, names...).Result()
-		if s.lacksFieldDeadlines = redis.HasErrorPrefix(err, "unknown command"); s.lacksFieldDeadlines {
-			return nil
-		}
-		if err != nil || slices.ContainsFunc(deadlines, func(deadline int64) bool { return deadline > 0 }) {
-			return cmp.Or(err, errFieldDeadline)
-		}
-	}
-	return nil
 }

@@ -127,7 +127,7 @@ func (s *redisServer) fetchValues(ctx context.Context, valueType rowformat.Value
 			continue
 		}
 		var reason error
-		if errors.Is(err, collection.ErrTooLarge) || errors.Is(err, errFieldDeadline) || errors.Is(err, errUnreadableStream) {
+		if errors.Is(err, collection.ErrTooLarge) || errors.Is(err, errFieldDeadline) || errors.Is(err, errMemberDeadline) || errors.Is(err, errUnreadableStream) {
 			reason, err = err, nil
 		}
 		if err = cmp.Or(err, deadlineErr, baseTime.Err()); err != nil {

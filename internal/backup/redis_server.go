@@ -25,8 +25,8 @@ type redisServer struct {
 	*redis.Client
 	// info is the latest reply to INFO, by section and field.
 	info map[string]map[string]string
-	// lacksFieldDeadlines is set once the server has refused HPEXPIRETIME as unknown.
-	lacksFieldDeadlines bool
+	// These are set once the server has refused HPEXPIRETIME and FIELDTTL as unknown.
+	lacksFieldDeadlineCommand, lacksMemberLifetimeCommand bool
 }
 
 // useRedisServer calls use with the server at address, and names that address in any error.

@@ -88,6 +88,14 @@ func TestMistypedDataDirectoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestURLIsRefusedAsCertificateDirectory(t *testing.T) {
+	var errs errorList
+	(&document{CertificateDirectory: "s3://bucket/certificates"}).buildCluster(&errs, "/etc")
+	if err := errs.joinErrors(); !strings.Contains(err.Error(), `certificate_directory: it is a URL with the scheme "s3"`) {
+		t.Errorf("the errors are %q; expected one for certificate_directory", err)
+	}
+}
+
 func TestParseRejectsInvalidSettings(t *testing.T) {
 	const name = `name = "example"`
 	for _, test := range []struct{ original, replacement, expected string }{

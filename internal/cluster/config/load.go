@@ -70,6 +70,8 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		Name: d.Name, Scheme: d.Scheme, ShardTopology: ShardTopology(d.ShardTopology), CacheBytes: d.CacheBytes, FaultFile: resolvePath(d.FaultFile),
 		CertificateDirectory: resolvePath(d.CertificateDirectory), CertificateHosts: d.CertificateHosts, IsInsecure: d.IsInsecure,
 	}
+	validateLocalPath(errs, "certificate_directory", d.CertificateDirectory)
+	validateLocalPath(errs, "fault_file", d.FaultFile)
 	for _, setting := range []struct {
 		key    string
 		value  any

@@ -194,6 +194,22 @@ func validatePath(errs *errorList, key, path string) {
 	}
 }
 
+func validateLocalPath(errs *errorList, key, path string) {
+	if err := CheckLocalPath(path); err != nil {
+		errs.addError(key, "%v", err)
+	}
+}
+
+var urlSchemePattern = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*)://`)
+
+// CheckLocalPath returns an error if path is a URL. The error omits the rest of it, which may have a password.
+func CheckLocalPath(path string) error {
+	if match := urlSchemePattern.FindStringSubmatch(path); match != nil {
+		return fmt.Errorf("it is a URL with the scheme %q; expected the path of a local file or directory", match[1])
+	}
+	return nil
+}
+
 func isValidHost(host string) bool { return net.ParseIP(host) != nil || hostPattern.MatchString(host) }
 
 func parseAddress(address string) (host string, port int, err error) {
