@@ -30,6 +30,7 @@ var mutations = slices.Concat(
 	journalMutations,
 	membershipMutations,
 	multiSlotMutations,
+	verdictMutations,
 	payloadMutations,
 	progressMutations,
 	permissionMutations,

@@ -2,10 +2,10 @@ package main
 
 // payloadMutations breaks each rule that stops a replica at a payload that it does not implement, or that declares an invocation's keys.
 var payloadMutations = []mutation{
-	{"payload: an unknown option is ignored", "validateProgram",
+	{"payload: an unknown option is ignored", "validateInstructions",
 		"; unknown != 0 {", "; unknown != 0 && false {",
 		"storage/statemachine.TestUndecodablePayloadStopsTheMachine"},
-	{"payload: an unknown flag of the time bounds is ignored", "validateProgram",
+	{"payload: an unknown flag of the time bounds is ignored", "validateInstructions",
 		"p.isTimeBounded && flags != 0", "false && flags != 0",
 		"command.TestUnknownPayloadContentIsAnError"},
 	{"invocation: a called command accesses an undeclared key", "loadCalledKeys",

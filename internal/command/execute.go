@@ -65,7 +65,7 @@ type executor struct {
 	// hasScriptSlots is the result of declaresScriptSlot, which that call sets.
 	hasScriptSlots bool
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
-	storageKey, expiryKey, encoded, digits, eventName []byte
+	storageKey, expiryKey, encoded, digits, eventName, subtransactionReplies []byte
 	// decoder is a field so that decodeRow does not allocate it.
 	decoder codec.Coder
 }
@@ -287,11 +287,20 @@ func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
 		if check.Opcode == registry.OpcodeCheck && !x.loadOnlyEntry(check).MeetsConditions(check) {
-			x.reply.WriteError(fmt.Errorf("CHECKFAILED %d %s", index, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes)))
+			x.reply.WriteError(newCheckError(index, check))
 			return false
 		}
 	}
 	return true
+}
+
+func newCheckError(index int, check *registry.Instruction) error {
+	return fmt.Errorf("CHECKFAILED %d %s", index, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes))
+}
+
+// newAbortError is for a transaction with a CHECK, whose instruction at index has given errorReply.
+func newAbortError(index int, errorReply []byte) error {
+	return fmt.Errorf("EXECABORT Transaction discarded because command %d failed: %s", index, bytes.TrimSuffix(errorReply[1:], []byte(registry.LineEnd)))
 }
 
 // runInstructions writes the reply. If it returns false, the caller must discard the modifications.
@@ -325,8 +334,7 @@ func (x *executor) runInstructions() bool {
 	case x.program.tokenKey != nil && !x.rules.isLegacy && len(x.reply.Buffer) > maxRecordedReplyBytes:
 		err = errReplySize
 	case hasCheck && failedIndex >= 0:
-		cause := bytes.TrimSuffix(x.reply.FirstError[1:], []byte(registry.LineEnd))
-		err = fmt.Errorf("EXECABORT Transaction discarded because command %d failed: %s", failedIndex, cause)
+		err = newAbortError(failedIndex, x.reply.FirstError)
 	default:
 		return true
 	}

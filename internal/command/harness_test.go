@@ -120,6 +120,9 @@ type database struct {
 	partitionCount, roundCount, inputBytes int
 	// tokenHeaderBytes is the length by which an input that has only a token may exceed MaxInputBytes.
 	tokenHeaderBytes int
+	// allowsVerdicts lets executePieces exchange verdicts. verdictCount counts the transactions that they have decided.
+	allowsVerdicts bool
+	verdictCount   int
 }
 
 func newDatabase(t testing.TB) *database {

@@ -132,8 +132,9 @@ func SplitByOwner(groups []SlotKeys, table slotmap.Table) (parts []Operation) {
 }
 
 // ConvertToPieces makes each result of SplitByOwner a piece of transaction. id must be random.
-func ConvertToPieces(parts []Operation, transaction *Operation, id uint64) {
-	header, shared := pieceHeader{transactionID: id}, &Participation{TransactionID: id}
+// allowsVerdicts needs cluster version 3.
+func ConvertToPieces(parts []Operation, transaction *Operation, id uint64, allowsVerdicts bool) {
+	header, shared := pieceHeader{transactionID: id, usesVerdicts: allowsVerdicts && transaction.Kind == KindWrite && isSeparablePayload(transaction.Payload)}, &Participation{TransactionID: id}
 	for index := range parts {
 		part := &parts[index]
 		shared.Partitions = append(shared.Partitions, part.Partition)

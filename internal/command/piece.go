@@ -14,6 +14,9 @@ import (
 
 const piecePayloadVersion = 13
 
+// pieceFlagUsesVerdicts needs cluster version 3.
+const pieceFlagUsesVerdicts uint8 = 1
+
 // pieceHeader identifies a transaction, and one of its participants.
 type pieceHeader struct {
 	transactionID uint64
@@ -21,6 +24,8 @@ type pieceHeader struct {
 	index uint16
 	// slots are the transaction's slots in that partition, in ascending order.
 	slots []uint16
+	// usesVerdicts is equal in all pieces of an attempt, and requires a separable transaction.
+	usesVerdicts bool
 }
 
 func (h *pieceHeader) hasSlot(slot uint16) bool {
@@ -31,13 +36,14 @@ func (h *pieceHeader) hasSlot(slot uint16) bool {
 func (h *pieceHeader) isForeignKey(key []byte) bool { return !h.hasSlot(slotmap.GetSlot(key)) }
 
 func serializePieceHeader(c *codec.Coder, h *pieceHeader) {
-	if flags := codec.VersionAndFlags(c, "piece", piecePayloadVersion, 0); flags != 0 {
+	flags := codec.VersionAndFlags(c, "piece", piecePayloadVersion, codec.SelectFlag(h.usesVerdicts, pieceFlagUsesVerdicts))
+	if h.usesVerdicts = flags == pieceFlagUsesVerdicts; flags&^pieceFlagUsesVerdicts != 0 {
 		c.Fail("piece has the unknown flags %#x", flags)
 	}
 	codec.Fixed(c, &h.transactionID)
 	codec.Unsigned(c, &h.index)
 	if slotCount := codec.Length(c, len(h.slots)); c.IsDecoding() {
-		h.slots = make([]uint16, slotCount)
+		h.slots = slices.Grow(h.slots[:0], slotCount)[:slotCount]
 	}
 	for index := range h.slots {
 		codec.Unsigned(c, &h.slots[index])

@@ -18,6 +18,9 @@ var errPieceAsProposal = errors.New("the payload is a piece of a transaction, wh
 // ExecutePiece is Execute for a piece with time bounds. inputs has the longest known input of each participant, or nil.
 // It changes state only if it finishes. Until then, the rows of the declared keys must not change between calls.
 func ExecutePiece(state State, position order.Position, declared []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) (order.PieceResult, error) {
+	if UsesVerdicts(payload) {
+		return executeSubtransaction(state, position, declared, payload, inputs, needsReply)
+	}
 	decoded, isPiece := decodePiece(payload)
 	if !isPiece || getPayloadRules(payload).clusterVersion == 0 || int(decoded.index) >= len(inputs) {
 		return order.PieceResult{}, fmt.Errorf("the payload is not a piece with time bounds and an index below %d", len(inputs))
@@ -27,7 +30,7 @@ func ExecutePiece(state State, position order.Position, declared []order.KeyHash
 		return order.PieceResult{}, err
 	}
 	run := pieceRun{piece: decoded, position: position, eventState: state}
-	run.selectTimeBounds(decoded.encodedTimeBounds)
+	run.timeBounds, run.version = combineTimeBounds(decoded.encodedTimeBounds)
 	run.state = pieceState{State: state, header: &run.pieceHeader, declared: sortDistinct(slices.Clone(declared)), rows: map[string]inputRow{}}
 	accesses := newAccessLog(state, payload)
 	if accesses != nil {
@@ -108,7 +111,7 @@ func (r *pieceRun) addRounds(rounds [][]inputRound, start, end int) {
 		for _, input := range rounds {
 			encodedTimeBounds = append(encodedTimeBounds, input[0].encodedTimeBounds)
 		}
-		r.selectTimeBounds(encodedTimeBounds...)
+		r.timeBounds, r.version = combineTimeBounds(encodedTimeBounds...)
 	}
 	for _, input := range rounds {
 		for index := start; index < end; index++ {

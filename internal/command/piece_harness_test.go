@@ -56,7 +56,7 @@ func (d *database) buildPieces(operation command.Operation) []command.Operation 
 	groups, err := command.GroupKeysBySlot(operation.Payload)
 	testutil.RequireNoError(d.t, err)
 	pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1, 2, 3, 4}[:d.partitionCount]))
-	command.ConvertToPieces(pieces, &operation, uint64(len(d.history)+1<<32))
+	command.ConvertToPieces(pieces, &operation, uint64(len(d.history)+1<<32), d.allowsVerdicts)
 	for index := range pieces {
 		pieces[index].Payload, _ = command.AddTimeBounds(harnessClusterVersion, d.getInterval(), pieces[index].Payload)
 	}
@@ -66,8 +66,21 @@ func (d *database) buildPieces(operation command.Operation) []command.Operation 
 // executePieces runs operation as a transaction across partitions, and repeats it after a void attempt.
 func (d *database) executePieces(operation command.Operation) string {
 	pieces := d.buildPieces(operation)
+	return d.repeatAttempts(pieces)
+}
+
+func (d *database) repeatAttempts(pieces []command.Operation) string {
 	for {
 		results := d.exchangeInputs(pieces)
+		if results[0].NeedsRows {
+			for index := range pieces {
+				command.RequireRows(pieces[index].Payload)
+			}
+			continue
+		}
+		if command.UsesVerdicts(pieces[0].Payload) && results[0].HasEffect {
+			d.verdictCount++
+		}
 		for index, result := range results {
 			if result.HasEffect != results[0].HasEffect || !bytes.Equal(result.Reply, results[0].Reply) {
 				d.t.Fatalf("participant %d has HasEffect %v and reply %.200q, unlike participant 0 with %.200q", index, result.HasEffect, result.Reply, results[0].Reply)

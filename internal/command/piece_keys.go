@@ -1,9 +1,15 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/storage/rowformat"
+import (
+	"github.com/vurelia/onetrip/internal/execution/verdict"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
 
-// VisitInputKeys visits the name of each key in the input of a piece. The name refers to input.
+// VisitInputKeys visits the name of each key in the input of a piece. The name may refer to input.
 func VisitInputKeys(input []byte, visit func(name []byte)) error {
+	if verdict.StartsInput(input) {
+		return visitResultKeys(input, visit)
+	}
 	rounds, err := decodeInputs([][]byte{input})
 	if err != nil {
 		return err

@@ -80,6 +80,10 @@ func TestProgramsOverSeveralSlots(t *testing.T) {
 	}
 }
 
+func TestProgramsOverSeveralSlotsWithVerdicts(t *testing.T) {
+	runScriptsOn(t, newVerdictDatabase, multiSlotScripts)
+}
+
 func TestRepliesOverSeveralSlotsMatchRedis(t *testing.T) {
 	testutil.SkipIfShort(t)
 	redis := startRedis(t)

@@ -12,21 +12,21 @@ import (
 // replyConflictingTimes answers a transaction that would store a time which is wrong in one of its partitions.
 const replyConflictingTimes = "-NOQUORUM the partitions of these keys disagree on the time until 'onetrip accept-time' runs" + resp.RefusalSuffix + registry.LineEnd
 
-// selectTimeBounds takes the highest payload version of the participants, and the first closed interval or else the first interval.
+// combineTimeBounds returns the highest payload version of the participants, and the first closed interval or else the first interval.
 // Each was read between the transaction's request and its reply, and was confirmed like that of any committed proposal.
-func (r *pieceRun) selectTimeBounds(encodedTimeBounds ...[]byte) {
-	intervals := make([]interval, len(encodedTimeBounds))
-	r.version = 0
+func combineTimeBounds(encodedTimeBounds ...[]byte) (combined interval, payloadVersion uint8) {
+	intervals := slices.Grow(make([]interval, 0, 4), len(encodedTimeBounds))[:len(encodedTimeBounds)]
 	for index, encoded := range encodedTimeBounds {
 		decodeTimeBounds(codec.NewDecoder(encoded), &intervals[index])
-		if index == 0 || intervals[index].isClosed() && !r.timeBounds.isClosed() {
-			r.timeBounds = intervals[index]
+		if index == 0 || intervals[index].isClosed() && !combined.isClosed() {
+			combined = intervals[index]
 		}
-		r.version = max(r.version, encoded[0]>>4)
+		payloadVersion = max(payloadVersion, encoded[0]>>4)
 	}
-	if rulesByVersion[r.version].clusterVersion >= 2 {
-		r.timeBounds.coverIntervals(intervals)
+	if rulesByVersion[payloadVersion].clusterVersion >= 2 {
+		combined.coverIntervals(intervals)
 	}
+	return combined, payloadVersion
 }
 
 func (i *interval) isClosed() bool { return i.latest != 0 && i.uptime.Process == 0 }

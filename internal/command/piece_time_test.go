@@ -81,7 +81,7 @@ func TestPieceWaitsForUpperEnd(t *testing.T) {
 	groups, err := command.GroupKeysBySlot(operation.Payload)
 	testutil.RequireNoError(t, err)
 	pieces := command.SplitByOwner(groups, slotmap.DivideEvenly([]slotmap.PartitionID{0, 1}))
-	command.ConvertToPieces(pieces, &operation, 1)
+	command.ConvertToPieces(pieces, &operation, 1, false)
 	if _, ok := command.AddTimeBounds(formats.MaxCluster, order.Interval{Earliest: startTime}, pieces[0].Payload); ok {
 		t.Error("AddTimeBounds accepts a piece without an upper end")
 	}

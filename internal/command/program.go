@@ -61,8 +61,10 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
-	// isPiece is set by restrictToPiece.
-	isPiece bool
+	// isPiece is set by restrictToPiece and restrictToSubtransaction. header is valid with it.
+	isPiece        bool
+	header         pieceHeader
+	subtransaction subtransaction
 	// slots caches the result of listSlots.
 	slots []uint16
 
@@ -180,10 +182,9 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 		decodeTimeBounds(decoder, &p.timeBounds)
 		serializeTokenFingerprint(decoder, &p.tokenFingerprint)
 	}
-	var header *pieceHeader
-	if codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {
-		header = new(pieceHeader)
-		serializePieceHeader(decoder, header)
+	encodedTimeBounds, isPiece := payload[:decoder.GetOffset()], codec.HasVersion(decoder.GetBytes(), piecePayloadVersion)
+	if isPiece {
+		serializePieceHeader(decoder, &p.header)
 	}
 	p.detectKeyTable(decoder.GetBytes())
 	if p.serializeKeys(decoder); needsInstructions || !p.hasTable {
@@ -196,9 +197,16 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
 		}
 	}
+	if p.header.usesVerdicts && !p.isSeparable() {
+		decoder.Fail("piece exchanges verdicts, but its transaction is not separable")
+	}
 	err := decoder.Finish()
-	if header != nil && err == nil {
-		p.restrictToPiece(header)
+	switch {
+	case !isPiece || err != nil:
+	case p.header.usesVerdicts:
+		p.restrictToSubtransaction(&p.header, encodedTimeBounds)
+	default:
+		p.restrictToPiece(&p.header)
 	}
 	return err
 }
@@ -243,7 +251,9 @@ func (p *program) clearProgram() {
 	clear(p.words)
 	instructions, words, keys, buffer, encoded := p.instructions[:0], p.words[:0], p.table.keys[:0], p.table.buffer[:0], p.added.encoded[:0]
 	located, storageKeys := p.located[:0], p.storageKeys[:0]
+	slots, instructionIndexes := p.header.slots[:0], p.subtransaction.instructionIndexes[:0]
 	*p = program{}
+	p.header.slots, p.subtransaction.instructionIndexes = slots, instructionIndexes
 	p.located, p.storageKeys = located, storageKeys
 	p.instructions, p.words, p.table.keys, p.table.buffer, p.added.encoded = instructions, words, keys, buffer, encoded
 }

@@ -12,6 +12,11 @@ func (p *program) validateProgram(payload []byte) error {
 	if p.isPiece {
 		return errPieceAsProposal
 	}
+	return p.validateInstructions(payload)
+}
+
+// validateInstructions is validateProgram that allows a piece.
+func (p *program) validateInstructions(payload []byte) error {
 	if flags := payload[0] & 0xf &^ getKnownTimeBoundsFlags(payload); p.isTimeBounded && flags != 0 {
 		return fmt.Errorf("time bounds have the unknown flags %#x", flags)
 	}

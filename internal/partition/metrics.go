@@ -27,6 +27,8 @@ var eventMetrics = [...]struct {
 	{"onetrip_rejections_total", "Proposals that this node's replicas rejected.", func(c *replica.Counters) uint64 { return c.Rejections }},
 	{"onetrip_exclusions_total", "Known proposals of any site that were excluded.", func(c *replica.Counters) uint64 { return c.Exclusions }},
 	{"onetrip_pieces_total", "Pieces of transactions across partitions that this node's replicas executed.", func(c *replica.Counters) uint64 { return c.ExecutedPieces }},
+	{"onetrip_early_verdicts_total", "Verdicts that were published before their pieces led their queues.", func(c *replica.Counters) uint64 { return c.EarlyVerdicts }},
+	{"onetrip_forecast_proposals_total", "Pending proposals that were evaluated for early verdicts, once for each forecast.", func(c *replica.Counters) uint64 { return c.ForecastProposals }},
 	{"onetrip_void_pieces_total", "Pieces of any site whose attempt had no effect.", func(c *replica.Counters) uint64 { return c.VoidPieces }},
 	{"onetrip_input_queries_total", "Requests for an overdue input of another partition.", func(c *replica.Counters) uint64 { return c.InputQueries }},
 	{"onetrip_epochs_total", "Epochs that this node's replicas learned of.", func(c *replica.Counters) uint64 { return c.Epochs }},

@@ -29,7 +29,7 @@ func TestScriptAcrossPartitionsThatBecomesLongStallsNoPartition(t *testing.T) {
 		if len(pieces) != 2 {
 			t.Fatalf("the script has %d pieces; expected 2", len(pieces))
 		}
-		command.ConvertToPieces(pieces, &script, uint64(index+1))
+		command.ConvertToPieces(pieces, &script, uint64(index+1), false)
 		arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: pieces[0], done: func(operation.Reply) {}}
 	}
 	for range 100 {

@@ -10,7 +10,7 @@ func (p *proposal) getItem() scheduler.Item {
 
 func (r *Replica) enqueueProposal(p *proposal) {
 	r.scheduler.Enqueue(&scheduler.Arrival[proposal]{
-		Item: p.getItem(), Proposal: p, Keys: p.keys, IsRead: p.isRead, HasEarlyVotes: p.stream.epoch.configuration.Scheme.EarlyVotes,
+		Item: p.getItem(), Proposal: p, Keys: r.listQueuedKeys(p), IsRead: p.isRead, HasEarlyVotes: p.stream.epoch.configuration.Scheme.EarlyVotes,
 	}, r.now.Monotonic)
 }
 

@@ -115,7 +115,7 @@ func TestWriteAwaitsSuspendedTimestampForAtMostTwoRequestTimeouts(t *testing.T) 
 	suspended := order.Position{Epoch: 1, Timestamp: r.now.Timestamp.Add(r.limits.RequestTimeout)}
 	for age, expected := range map[time.Duration]order.Timestamp{0: suspended.Timestamp, 2 * r.limits.GetMaxRequestTimeout(): r.now.Timestamp} {
 		r.transactions.suspension = suspensionTable{}
-		r.transactions.suspension.AddProposal(proposalID{}, &transaction.Suspension[*proposal]{Position: suspended}, nil, r.now.Monotonic-age, 0)
+		r.transactions.suspension.AddProposal(proposalID{}, &transaction.Suspension[proposalID, *proposal]{Position: suspended}, nil, r.now.Monotonic-age, 0)
 		if actual := r.computeLastSuspendedTime(); actual != expected {
 			t.Errorf("computeLastSuspendedTime returned %v at %v after the suspension; expected %v", actual, age, expected)
 		}

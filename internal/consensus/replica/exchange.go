@@ -20,6 +20,14 @@ func (h transactionHost) GetFrontier() order.Position        { return h.replica.
 func (h transactionHost) GetDurablePosition() order.Position { return h.replica.positions.durable }
 func (h transactionHost) GetFloor() order.Position           { return h.replica.getFloor() }
 
+// GetDecidedPosition is zero while rule L1 stops execution, and below a truncation position, up to which a seal decides nothing (rule 5).
+func (h transactionHost) GetDecidedPosition() order.Position {
+	if r := h.replica; r.positions.frontier.Timestamp <= r.getFrontierLimit() && !r.isBelowTruncationPosition() {
+		return r.getDecidedPosition()
+	}
+	return order.Position{}
+}
+
 func (h transactionHost) MaySend() bool { return !h.replica.isHalted() && h.replica.maySendInputs() }
 
 func (h transactionHost) HasLinkBudget(site knowledge.Site) bool {

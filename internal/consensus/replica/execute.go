@@ -69,6 +69,9 @@ func (r *Replica) buildBatch() {
 	for _, p := range delayed {
 		r.scheduler.OfferCandidate(p.getItem())
 	}
+	if r.transactions.isUsed && len(r.executor.nextWork.tasks) < r.executor.batchLimit {
+		r.addForecastTask()
+	}
 }
 
 func (r *Replica) countExecution(p *proposal) {

@@ -27,6 +27,8 @@ type logMachine struct {
 	PieceMachine  // nil, since these tests have no transactions
 }
 
+func (*logMachine) UsesVerdicts([]byte) bool { return false }
+
 func (*logMachine) ScanExchangeRows(_, _ []byte, _ func(key, value []byte) bool) {}
 
 func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte, _ bool) ([]byte, []order.KeyHash) {

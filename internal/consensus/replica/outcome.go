@@ -74,7 +74,11 @@ func (r *Replica) hasTakenEffect(id proposalID) bool {
 		return false
 	}
 	s := &e.streams[id.stream]
-	return s.base < id.sequence && id.sequence <= s.getCount() && s.getProposal(id.sequence).state == stateExecuted
+	if id.sequence <= s.base || s.getCount() < id.sequence {
+		return false
+	}
+	p := s.getProposal(id.sequence)
+	return p.state == stateExecuted || p.isApplied
 }
 
 func (f format) serializeOutcomeTables(c *codec.Coder, tables *outcomeTables) {

@@ -12,7 +12,9 @@ type pieceTask struct {
 	inputs [][]byte
 	// isDequeued is set if the task has all inputs, so that its successors have joined the batch.
 	isDequeued bool
-	result     order.PieceResult
+	// awaitsResults means that the piece stays pending if it takes effect. isAssembly marks its second task (rule V7).
+	awaitsResults, isAssembly bool
+	result                    order.PieceResult
 }
 
 // These three methods implement transaction.Proposal.
@@ -44,7 +46,7 @@ func (r *Replica) findPiece(p *proposal) *transaction.Subtransaction {
 // addPiece runs when the piece p becomes pending.
 func (r *Replica) addPiece(p *proposal) {
 	r.transactions.isUsed = true
-	if r.transactions.exchange.AddSubtransaction(p, p.getPosition(), p.payload) {
+	if r.transactions.exchange.AddSubtransaction(p, p.getPosition(), p.payload, r.executor.machine.UsesVerdicts(p.getCommand())) {
 		return
 	}
 	if r.counters.LatePieces++; p.request != nil { // Rule X3.
@@ -73,13 +75,18 @@ func (r *Replica) preparePieceTask(p *proposal) *pieceTask {
 	case c == nil || c.IsVoid():
 		r.resolveProposal(p, stateNoEffect)
 	case c.IsRunnable():
-		return &pieceTask{inputs: c.GetInputs(), isDequeued: c.HasPartnerInputs()}
+		return &pieceTask{inputs: c.GetInputs(), isDequeued: c.HasPartnerInputs(), awaitsResults: c.WillAwaitResults(), isAssembly: c.IsApplied()}
 	}
 	return nil
 }
 
 // runPiece reports whether the batch's later tasks may run.
 func (x *executor) runPiece(t *task) bool {
+	if t.piece.isAssembly {
+		t.reply = x.machine.AssembleReply(t.position, t.payload, t.piece.inputs, t.needsReply)
+		t.piece.result = order.PieceResult{IsFinished: true, HasEffect: true}
+		return true
+	}
 	result := x.machine.ExecutePiece(t.position, t.keys, t.payload, t.piece.inputs, t.needsReply)
 	t.piece.result, t.reply, t.undeclared = result, result.Reply, result.Undeclared
 	return !t.piece.isDequeued || result.IsFinished && result.HasEffect
@@ -106,7 +113,17 @@ func (r *Replica) finishPieceTask(t *task) bool {
 	p, result := t.proposal, &t.piece.result
 	c := r.findPiece(p)
 	r.transactions.exchange.RecordExecution(c, t.piece.inputs, result.Input)
+	if result.HasEffect && (!t.piece.isDequeued || c.IsVoid() || result.NeedsResults != t.piece.awaitsResults) {
+		failInvariant("the piece at %v has taken effect, but lacks an input, is void, or has NeedsResults=%t", t.position, result.NeedsResults)
+	}
+	if result.NeedsRows && p.request != nil {
+		p.request.negotiation.RequireRows()
+	}
+	p.isApplied = result.NeedsResults
 	switch {
+	case result.NeedsResults:
+		r.finishApplication(p, c)
+		return false
 	case !result.IsFinished:
 		r.revertExecution(p)
 		r.resumePiece(p, c)
@@ -114,8 +131,6 @@ func (r *Replica) finishPieceTask(t *task) bool {
 	case !result.HasEffect && len(result.Undeclared) == 0:
 		r.resolveProposal(p, stateNoEffect)
 		return false
-	case result.HasEffect && (!t.piece.isDequeued || c.IsVoid()):
-		failInvariant("the piece at %v has taken effect, but lacks an input or is void", t.position)
 	}
 	return true
 }

@@ -62,6 +62,9 @@ func (r *Replica) assignPiece(q *request, e *epoch) bool {
 		return false
 	}
 	p := q.attempt
+	if agreed.NeedsRows {
+		r.executor.machine.RequireRows(p.payload)
+	}
 	p.isPiece, p.payload, p.keys = true, agreed.WrapCommand(p.payload), normalizeKeys(append(slices.Clip(p.keys), agreed.Attempt))
 	return true
 }

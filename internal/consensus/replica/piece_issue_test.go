@@ -71,3 +71,15 @@ func TestLeadOfAPieceCoversTheHorizonAndIsNotDoubledByItsPartner(t *testing.T) {
 	a.passOfferMargin()
 	requireCondition(t, piece.GetRound() == 4 && piece.IsAssigned(), "the piece does not wait until the clock reaches the horizon")
 }
+
+// A seal can leave the held proposals below its truncation position undecided, although the frontier passes them.
+func TestRuleV9ReplicaBelowATruncationPositionReportsNoDecidedPosition(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	if (transactionHost{a.Replica}).GetDecidedPosition() != a.positions.stable {
+		t.Fatal("the decided position of an idle replica is not its stable position")
+	}
+	a.epochs.getLatest().seal = &seal{truncationPosition: a.positions.stable.Timestamp + 1}
+	if decided := (transactionHost{a.Replica}).GetDecidedPosition(); decided != (order.Position{}) {
+		t.Errorf("the decided position is %v, expected zero", decided)
+	}
+}

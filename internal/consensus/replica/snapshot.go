@@ -70,6 +70,7 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 		return fmt.Errorf("snapshot at %v is not after the stable position %v", checkpoint.Position, r.positions.stable)
 	}
 	r.cancelWork(&r.executor.nextWork)
+	r.revertApplications()
 	if err := r.restoreCheckpoint(checkpoint); err != nil {
 		return err
 	}

@@ -45,6 +45,11 @@ type Counters struct {
 	CollectedAnswers   uint64 // to queries for a collected input
 	Suspensions        uint64
 	Rollbacks          uint64 // times that this replica's disk was proven to be rolled back
+	// EarlyVerdicts were published before their pieces led their queues. ForecastProposals sums the lengths of the forecasts.
+	EarlyVerdicts     uint64
+	ForecastProposals uint64
+	// DeferredReplies counts the pieces that stored their writes before they had the partners' results.
+	DeferredReplies uint64
 }
 
 // clientTraffic counts the executed writes, other than this site's background requests.

@@ -82,6 +82,7 @@ type proposal struct {
 	isPiece                  bool // its payload starts with an envelope
 	isCollection             bool // its payload is a collection
 	isSuspended              bool // it is a suspendedProposal
+	isApplied                bool // it is a pending piece whose writes are stored, or are in a batch (rule V7)
 	isInBatch                bool // it is stateExecuted, but its batch has not ended
 	needsTimeBoundsWitnesses bool // see TimeBoundsWriter
 	hasTimelyTimeBounds      bool // this replica's clock had not passed its time bounds when it arrived (rule T9)

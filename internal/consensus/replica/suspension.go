@@ -21,6 +21,8 @@ type suspendedProposal struct {
 	id proposalID
 	// awaited are its predecessors (rule 8) that were suspended too.
 	awaited []proposalID
+	// appliedInput is the own input of an applied piece, and otherwise empty.
+	appliedInput []byte
 }
 
 // suspensionTable has the pending proposals at or below the stable position.
@@ -37,6 +39,20 @@ func (f format) serializeSuspendedProposal(c *codec.Coder, p *suspendedProposal)
 	codec.Signed(c, &p.timestamp, 0)
 	codec.Slice(c, &p.awaited, f.serializeProposalID)
 	f.serializeProposalBody(c, &p.proposal)
+	if len(p.appliedInput) > 0 || c.IsDecoding() && len(c.GetBytes()) > 0 { // Only cluster version 3 has applied pieces.
+		codec.Bytes(c, &p.appliedInput)
+		p.isApplied = true
+	}
+}
+
+// copyBody returns what the row of the suspended p has of it. The result aliases its keys and its payload.
+func copyBody(p *proposal) proposal {
+	return proposal{timestamp: p.timestamp, isRead: p.isRead, isPiece: p.isPiece, isCollection: p.isCollection, isApplied: p.isApplied, keys: p.keys, payload: p.payload}
+}
+
+func (r *Replica) putSuspendedRow(p *suspendedProposal) {
+	position := order.Position{Epoch: p.id.epoch, Timestamp: p.timestamp}
+	r.transactions.exchange.Rows.PutSuspended(position, codec.AppendEncoded(nil, p, r.format.serializeSuspendedProposal))
 }
 
 // GetCompletePosition returns the position through which every proposal is executed or aborted. A checkpoint would have those results.
@@ -143,10 +159,12 @@ func (r *Replica) findFirstUnstable() (first *proposal) {
 
 // suspendProposal replaces p by a copy, unless it is void. The log and the outcomes then show p as executed.
 func (r *Replica) suspendProposal(p *proposal) {
-	copied := &suspendedProposal{id: p.getID(), proposal: proposal{
-		timestamp: p.timestamp, isRead: p.isRead, isPiece: p.isPiece, isCollection: p.isCollection, keys: slices.Clone(p.keys), payload: slices.Clone(p.payload),
-	}}
+	copied := &suspendedProposal{id: p.getID(), proposal: copyBody(p)}
+	copied.keys, copied.payload = slices.Clone(p.keys), slices.Clone(p.payload)
 	for _, predecessor := range p.predecessors {
+		if p.isApplied { // They have taken effect.
+			break
+		}
 		if r.transactions.suspension.HasProposal(predecessor) {
 			copied.awaited = append(copied.awaited, predecessor)
 		} else if !r.hasTakenEffect(predecessor) {
@@ -160,20 +178,22 @@ func (r *Replica) suspendProposal(p *proposal) {
 			r.resolveProposal(p, stateNoEffect)
 			return
 		}
-		c.Proposal = &copied.proposal
+		if c.Proposal = &copied.proposal; p.isApplied {
+			copied.appliedInput = c.GetOwnInput()
+		}
 	}
 	p.moveRequestTo(&copied.proposal)
-	p.state, p.request = stateExecuted, nil
+	p.state, p.request, p.isApplied = stateExecuted, nil, false
 	r.scheduler.Dequeue(&p.schedule)
 	r.addSuspendedProposal(copied)
-	r.transactions.exchange.Rows.PutSuspended(p.getPosition(), codec.AppendEncoded(nil, copied, r.format.serializeSuspendedProposal))
+	r.putSuspendedRow(copied)
 	r.counters.Suspensions++
 }
 
 func (r *Replica) addSuspendedProposal(p *suspendedProposal) {
 	t := &r.transactions.suspension
 	p.stream, p.sequence, p.isSuspended = t.getStream(p.id), p.id.sequence, true
-	added := &transaction.Suspension[*proposal]{Proposal: &p.proposal, Position: p.getPosition(), Keys: p.keys, Size: p.getSize()}
+	added := &transaction.Suspension[proposalID, *proposal]{Proposal: &p.proposal, Position: p.getPosition(), Keys: r.listQueuedKeys(&p.proposal), Size: p.getSize()}
 	for _, slot := range r.listProposalSlots(&p.proposal) {
 		added.SlotKeys = append(added.SlotKeys, order.GetSlotKey(slot))
 	}
@@ -236,6 +256,9 @@ func (r *Replica) restoreSuspendedProposals() error {
 	for _, p := range restored {
 		if r.addSuspendedProposal(p); p.isPiece {
 			r.addPiece(&p.proposal)
+		}
+		if p.isApplied {
+			r.transactions.exchange.RestoreApplied(r.findPiece(&p.proposal), p.appliedInput)
 		}
 	}
 	return nil

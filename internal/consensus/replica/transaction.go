@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/execution/transaction"
+	"github.com/vurelia/onetrip/internal/execution/verdict"
 )
 
 // docs/transaction-safety.md proves the transactions across partitions. Its rules are cited as "rule XN". Package transaction
@@ -20,6 +21,21 @@ type PieceMachine interface {
 	transaction.RowStore
 	// ExecutePiece is Execute for a piece. inputs has the longest known input of each participant, or nil.
 	ExecutePiece(position order.Position, keys []order.KeyHash, payload []byte, inputs [][]byte, needsReply bool) order.PieceResult
+	// AssembleReply finishes a piece whose result had NeedsResults, once inputs has each participant's result.
+	AssembleReply(position order.Position, payload []byte, inputs [][]byte, needsReply bool) []byte
+	// ForecastVerdicts sets the results in pending, which is in position order. It has every proposal that precedes one of its others
+	// on a key and has not executed. No row changes.
+	ForecastVerdicts(pending []verdict.Pending)
+
+	// These three depend only on a piece's payload with time bounds, and may be called while a batch runs.
+
+	// UsesVerdicts reports whether the inputs of the piece are those of package verdict.
+	UsesVerdicts(payload []byte) bool
+	// RequireRows modifies payload so that UsesVerdicts is false.
+	RequireRows(payload []byte)
+	// FindTokenKey returns the only declared key that AssembleReply accesses.
+	FindTokenKey(payload []byte) (key order.KeyHash, hasToken bool)
+
 	// GetGlobalSwitchPosition returns the position after which the result of the last effective global proposal holds.
 	GetGlobalSwitchPosition() order.Position
 	// SetCompletePosition precedes each Checkpoint, with the result of Replica.GetCompletePosition.
@@ -36,6 +52,7 @@ type transactionState struct {
 	inputLog   transaction.InputLog
 	windows    transaction.Windows
 	suspension suspensionTable
+	forecaster forecaster
 	tickAt     time.Duration
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
 	decided      order.Position

@@ -16,17 +16,22 @@ const (
 
 // publishAnswer sends the input of s, or that it is void, to its partners.
 func (x *Exchange) publishAnswer(s *Subtransaction, published answer) {
-	published.attempt, published.producer, published.site = s.envelope.Attempt, x.options.Partition, x.options.Site
-	sent := item{kind: itemAnswer, answer: published}
 	for _, consumer := range s.envelope.Participants {
-		x.sendToPartner(consumer.Partition, &sent)
+		x.sendOwnAnswer(s, consumer, published)
+	}
+}
+
+func (x *Exchange) sendOwnAnswer(s *Subtransaction, consumer Participant, published answer) {
+	if consumer.Partition != x.options.Partition {
+		published.attempt, published.producer, published.site = s.envelope.Attempt, x.options.Partition, x.options.Site
+		x.sendToPartner(consumer.Partition, &item{kind: itemAnswer, answer: published})
 	}
 }
 
 // sendAnswer withholds an input that the consumer has, or that is long and probably on its way.
 func (x *Exchange) sendAnswer(asked *query, reply answer) {
 	isInTransit := len(reply.input) > x.options.LongInputBytes && asked.waitDuration < x.options.LongInputDelay
-	if reply.kind == answerInput && (len(reply.input) <= int(asked.knownLength) || isInTransit) {
+	if reply.hasInput() && (len(reply.input) <= int(asked.knownLength) || isInTransit) {
 		return
 	}
 	reply.attempt, reply.producer, reply.site = asked.attempt, asked.producer.Partition, asked.site
@@ -61,7 +66,7 @@ func (x *Exchange) answerFromSubtransaction(asked *query, s *Subtransaction) (is
 	case s.isVoid:
 		x.sendAnswer(asked, answer{kind: answerVoid})
 	case index >= 0 && len(s.inputs[index]) > int(asked.knownLength):
-		x.sendAnswer(asked, answer{kind: answerInput, input: s.inputs[index]})
+		x.sendAnswer(asked, s.buildInputAnswer(index))
 	default:
 		return false
 	}

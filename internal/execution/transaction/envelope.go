@@ -83,7 +83,8 @@ func DecodeEnvelope(payload []byte) (decoded Envelope) {
 	return decoded
 }
 
-func decodeAttemptID(payload []byte) (attempt AttemptID) {
+// DecodeAttemptID returns the Attempt of DecodeEnvelope.
+func DecodeAttemptID(payload []byte) (attempt AttemptID) {
 	encoded, _ := splitPayload(payload)
 	codec.Fixed(codec.NewDecoder(encoded), &attempt)
 	return attempt

@@ -36,6 +36,8 @@ type ExchangeHost interface {
 	GetRoundTimeout() time.Duration
 	// GetFrontier returns the position through which each proposal is held or aborted.
 	GetFrontier() order.Position
+	// GetDecidedPosition returns one at or below the frontier, through which each proposal is committed or aborted and may execute.
+	GetDecidedPosition() order.Position
 	// GetDurablePosition returns that of the last checkpoint that survives a power loss.
 	GetDurablePosition() order.Position
 	// GetFloor returns the position through which this partition needs no input (rule X10).
@@ -61,13 +63,17 @@ type Exchange struct {
 	options Options
 	host    ExchangeHost
 	table   subtransactionTable
+	// usesVerdicts is set by the first subtransaction that does, which shows that every node reads reports.
+	usesVerdicts bool
+	ownReport    report
 
-	// None of these affects safety.
+	// Apart from the partners' reports, none of these affects safety.
 	links       map[address]*link
 	unsentLinks []*link
 	partners    map[slotmap.PartitionID]*partner
 	// rowQueries wait for AnswerRowQueries.
 	rowQueries []query
+	schedule   forecastSchedule
 }
 
 // partner is what this replica knows of another partition.
@@ -77,6 +83,7 @@ type partner struct {
 	inputAt    time.Duration
 	relayUntil [knowledge.MaxSites]time.Duration
 	floor      order.Position
+	report     report // the last one of its replica at this site
 }
 
 // NewExchange returns an Exchange without subtransactions. RestoreRows must precede its use.

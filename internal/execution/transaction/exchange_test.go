@@ -33,15 +33,15 @@ func TestPartnerInputsOmitTheOwnInput(t *testing.T) {
 func TestInvalidTransitionsPanic(t *testing.T) {
 	x, position := NewExchange(Options{}, nil), order.Position{Epoch: 1, Timestamp: order.TimestampStep}
 	payload := (&Envelope{Attempt: 1, Timestamp: position.Timestamp, Participants: []Participant{{0, 1}, {1, 1}}}).WrapCommand(nil)
-	x.AddSubtransaction(nil, position, payload)
+	x.AddSubtransaction(nil, position, payload, false)
 	pending, negotiator := x.FindSubtransaction(nil, payload), NewNegotiator(&x, nil)
 	var suspensions SuspensionTable[int, int]
-	suspensions.AddProposal(1, &Suspension[int]{}, nil, 0, 0)
+	suspensions.AddProposal(1, &Suspension[int, int]{}, nil, 0, 0)
 	for name, run := range map[string]func(){
 		"an effect without inputs":             func() { x.FinishSubtransaction(pending, true) },
 		"the end of an unknown subtransaction": func() { x.DropSubtransaction(&Subtransaction{envelope: pending.envelope}) },
 		"a second offer in a round":            func() { negotiator.MakeOffer(&Negotiation{state: stateOffered}, Offer{}) },
-		"a second suspension":                  func() { suspensions.AddProposal(1, &Suspension[int]{}, nil, 0, 0) },
+		"a second suspension":                  func() { suspensions.AddProposal(1, &Suspension[int, int]{}, nil, 0, 0) },
 		"the end of an unknown suspension":     func() { suspensions.RemoveProposal(2, position, position, 0) },
 		"an answer outside the window":         func() { Windows{}.RemoveRequest([]order.KeyHash{1}, true, 0, 0) },
 	} {

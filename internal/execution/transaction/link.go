@@ -37,7 +37,9 @@ func (x *Exchange) ReceiveMessage(negotiator *Negotiator, arrivalTime time.Durat
 		case received.kind == itemAnswer:
 			x.receiveAnswer(&received.answer, isFromPartner)
 		case !isFromPartner:
-		case received.kind == itemOffer:
+		case received.kind == itemReport:
+			x.getPartner(partition).report = received.report
+		case received.kind == itemOffer || received.kind == itemRowsOffer:
 			received.offer.Partition = partition
 			negotiator.PartnerClock.recordSample(received.offer.Time, arrivalTime)
 			negotiator.ReceiveOffer(received.transaction, received.offer)
@@ -74,13 +76,27 @@ func (x *Exchange) queueItem(to address, sent *item) {
 	encoder := codec.NewEncoder(l.message)
 	serializeItem(encoder, sent, x.options.SiteCount)
 	if l.message = encoder.GetBytes(); len(l.message) >= maxMessageBytes {
-		x.SendMessages()
+		x.sendQueuedItems()
 		l.message = nil
 	}
 }
 
 // SendMessages sends the queued items, or drops them unless ExchangeHost.MaySend holds. It ends each step.
 func (x *Exchange) SendMessages() {
+	if x.usesVerdicts && len(x.unsentLinks) > 0 {
+		x.updateOwnReport()
+		for _, l := range x.unsentLinks {
+			if l.site == x.options.Site {
+				encoder := codec.NewEncoder(l.message)
+				serializeItem(encoder, &item{kind: itemReport, report: x.ownReport}, x.options.SiteCount)
+				l.message = encoder.GetBytes()
+			}
+		}
+	}
+	x.sendQueuedItems()
+}
+
+func (x *Exchange) sendQueuedItems() {
 	for _, l := range x.unsentLinks {
 		if x.host.MaySend() {
 			l.isDisconnected = !x.options.Send(l.partition, l.site, l.message)

@@ -19,6 +19,9 @@ const (
 	itemRefusal
 	itemQuery
 	itemAnswer
+	// These two are sent only once a subtransaction uses verdicts, which needs cluster version 3.
+	itemRowsOffer
+	itemReport
 	itemKindCount
 )
 
@@ -55,17 +58,21 @@ const (
 	answerVoid
 	answerCollected
 	answerFloor
+	answerConditionalInput // a verdict that holds if its conditions take effect (rule V6)
 	answerKindCount
 )
 
 type answer struct {
-	kind     answerKind
-	attempt  AttemptID
-	producer slotmap.PartitionID
-	site     knowledge.Site // of the consumer's replica
-	input    []byte
-	floor    order.Position
+	kind       answerKind
+	attempt    AttemptID
+	producer   slotmap.PartitionID
+	site       knowledge.Site // of the consumer's replica
+	input      []byte
+	floor      order.Position
+	conditions []AttemptID
 }
+
+func (a *answer) hasInput() bool { return a.kind == answerInput || a.kind == answerConditionalInput }
 
 // item uses the fields of its kind.
 type item struct {
@@ -75,13 +82,17 @@ type item struct {
 	refusal     Refusal
 	query       query
 	answer      answer
+	report      report
 }
 
 func serializeItem(c *codec.Coder, coded *item, siteCount int) {
 	switch codec.Bounded(c, &coded.kind, int(itemKindCount), "exchange item kind"); coded.kind {
-	case itemOffer:
+	case itemOffer, itemRowsOffer:
 		codec.Fixed(c, &coded.transaction)
 		serializeOffer(c, &coded.offer)
+		coded.offer.needsRows = coded.kind == itemRowsOffer
+	case itemReport:
+		serializeReport(c, &coded.report)
 	case itemRefusal:
 		codec.Fixed(c, &coded.transaction)
 		if codec.Unsigned(c, &coded.refusal); !coded.refusal.isValid() {
@@ -122,6 +133,14 @@ func serializeAnswer(c *codec.Coder, a *answer, siteCount int) {
 	codec.Bounded(c, &a.site, siteCount, "site")
 	if codec.Bytes(c, &a.input); a.kind == answerFloor {
 		order.SerializePosition(c, &a.floor, 0)
+	}
+	if a.kind == answerConditionalInput {
+		if count := codec.Length(c, len(a.conditions)); c.IsDecoding() {
+			a.conditions = make([]AttemptID, count)
+		}
+		for index := range a.conditions {
+			codec.Fixed(c, &a.conditions[index])
+		}
 	}
 }
 

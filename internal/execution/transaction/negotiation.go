@@ -31,12 +31,15 @@ type Offer struct {
 	Delay         time.Duration
 	// RetryLead is positive if the attempt must use the retry lane.
 	RetryLead time.Duration
+	needsRows bool
 }
 
 // Agreement is the attempt that the offers of one round determine.
 type Agreement struct {
 	Envelope
-	RetryLead     time.Duration
+	RetryLead time.Duration
+	// NeedsRows means that no subtransaction of the attempt may use verdicts.
+	NeedsRows     bool
 	lastOfferTime order.Timestamp
 }
 
@@ -63,8 +66,12 @@ type Negotiation struct {
 	offeredAt time.Duration
 	agreement Agreement
 	// refusal is a partner's, after which no further attempt starts.
-	refusal Refusal
+	refusal   Refusal
+	needsRows bool
 }
+
+// RequireRows makes the further attempts exchange rows, since verdicts could not decide one (rule V8).
+func (n *Negotiation) RequireRows() { n.needsRows = true }
 
 // GetRequest returns the argument of QueueRequest.
 func (n *Negotiation) GetRequest() Request { return n.request }
@@ -129,7 +136,7 @@ func (n *Negotiation) deriveAgreement() (derived Agreement, isComplete bool) {
 		}
 		derived.Participants[index], derived.Attempt = Participant{partition, made.Epoch}, (derived.Attempt+made.Nonce)&math.MaxInt64 // It is no slot key.
 		highest.Time, highest.Minimum, highest.Delay = max(highest.Time, made.Time), max(highest.Minimum, made.Minimum), max(highest.Delay, made.Delay)
-		derived.RetryLead = max(derived.RetryLead, made.RetryLead)
+		derived.RetryLead, derived.NeedsRows = max(derived.RetryLead, made.RetryLead), derived.NeedsRows || made.needsRows
 	}
 	derived.lastOfferTime = highest.Time
 	derived.Timestamp = (max(highest.Time.Add(highest.Delay+derived.RetryLead), highest.Minimum) | (order.TimestampStep - 1)) + 1

@@ -140,7 +140,7 @@ func (t *Negotiator) MakeOffer(n *Negotiation, made Offer) {
 	made.Partition, made.Round, made.Nonce, made.VoidAttempt = t.exchange.options.Partition, n.round, AttemptID(t.exchange.options.Random()), n.agreement.Attempt
 	// A random increment makes it unlikely that two transactions get one timestamp.
 	t.lastOfferTime = max(timestamp, min(t.lastOfferTime, timestamp.Add(OfferMargin))) + order.TimestampStep*order.Timestamp(1+MaxInterleavedCount+made.Nonce>>60)
-	made.Time, made.Delay = t.lastOfferTime, made.Delay+t.estimateOfferDelay(now)
+	made.Time, made.Delay, made.needsRows = t.lastOfferTime, made.Delay+t.estimateOfferDelay(now), n.needsRows
 	n.state, n.offeredAt, t.offered = stateOffered, now, append(t.offered, n)
 	n.recordOffer(made)
 	t.sendOffer(n)
@@ -149,6 +149,9 @@ func (t *Negotiator) MakeOffer(n *Negotiation, made Offer) {
 
 func (t *Negotiator) sendOffer(n *Negotiation) {
 	sent := item{kind: itemOffer, transaction: n.ID, offer: *n.findOffer(t.exchange.options.Partition)}
+	if sent.offer.needsRows {
+		sent.kind = itemRowsOffer
+	}
 	for _, partition := range n.Partitions {
 		t.exchange.sendToPartner(partition, &sent)
 	}

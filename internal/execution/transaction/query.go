@@ -23,14 +23,15 @@ const (
 // QueryMissingInputs runs at each tick. needsSnapshot means that a missing input no longer exists (rule X11).
 func (x *Exchange) QueryMissingInputs(isSuspensionStalled bool) (queryCount uint64, needsSnapshot bool) {
 	t := &x.table
-	if t.arrivals = slices.DeleteFunc(t.arrivals, func(s *Subtransaction) bool { return s.Proposal == nil }); len(t.arrivals) == 0 {
+	if t.ordered = slices.DeleteFunc(t.ordered, func(s orderedSubtransaction) bool { return s.Proposal == nil }); len(t.ordered) == 0 {
 		return 0, false
 	}
 	now, frontier, peers, queriedCount := x.host.GetMonotonic(), x.host.GetFrontier(), x.host.ListPeersByDistance(), 0
-	for _, s := range t.arrivals {
-		if frontier.IsBefore(s.GetPosition()) {
-			continue
+	for _, ordered := range t.ordered {
+		if frontier.IsBefore(ordered.position) {
+			break
 		}
+		s := ordered.Subtransaction
 		if s.coveredAt == 0 {
 			s.coveredAt, s.queriedAt = now, now
 		}
@@ -66,9 +67,9 @@ func (x *Exchange) areMissingPartnersExecuting(s *Subtransaction, now time.Durat
 }
 
 // isInputLate reports whether executing partners should have sent their inputs for s. They reach their subtransactions at about the time
-// at which this replica publishes its own input. Before that, a query can only find that the attempt is void.
+// at which s leads its queues and has published its own input. Before that, a query can only find that the attempt is void.
 func (s *Subtransaction) isInputLate(now, roundTimeout time.Duration) bool {
-	if s.inputs[s.ownIndex] == nil {
+	if s.inputs[s.ownIndex] == nil || !s.Proposal.LeadsAllQueues() {
 		return now-s.coveredAt > roundTimeout
 	}
 	return now-s.publishedAt > TickInterval
@@ -100,7 +101,7 @@ func (x *Exchange) receiveAnswer(received *answer, isFromPartner bool) {
 	producer := x.getPartner(received.producer)
 	if isFromPartner {
 		now, ownSite := x.host.GetMonotonic(), x.options.Site
-		if producer.answeredAt = now; received.kind == answerInput {
+		if producer.answeredAt = now; received.hasInput() {
 			producer.inputAt = now
 		}
 		for site := range knowledge.NewFullSiteSet(x.options.SiteCount).Without(ownSite).All() {

@@ -1,7 +1,9 @@
 package transaction
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -35,6 +37,18 @@ type Subtransaction struct {
 	coveredAt, queriedAt time.Duration
 	publishedAt          time.Duration // of the own input
 	peerQueryCount       int
+
+	usesVerdicts, isCertain, isApplied bool
+	wasCandidate                       bool // of a forecast
+	// The own verdict holds if all conditions take effect. deferredAnswers wait for this attempt to be certain (rule V6).
+	conditions      []*Subtransaction
+	deferredAnswers []answer
+}
+
+// orderedSubtransaction repeats the position, so that a search loads no Subtransaction.
+type orderedSubtransaction struct {
+	position order.Position
+	*Subtransaction
 }
 
 // subtransactionTable has the subtransactions by their attempts.
@@ -44,13 +58,21 @@ type Subtransaction struct {
 //  2. A subtransaction finishes once. If it has taken effect, it has every input and is not void.
 type subtransactionTable struct {
 	pending map[AttemptID]*Subtransaction
-	// arrivals has the pending subtransactions, and those that have finished since the last tick.
-	arrivals []*Subtransaction
+	// ordered has the pending subtransactions by position, and some that have finished since the last tick.
+	ordered []orderedSubtransaction
 	// finished supplies this partition's other replicas, even if no replica of a partner runs.
 	finished     expiringMap[AttemptID, *Subtransaction]
 	earlyAnswers expiringMap[AttemptID, []answer]
 	// lastPositions has the highest position of a subtransaction with each partner.
 	lastPositions map[slotmap.PartitionID]order.Position
+}
+
+// listUnfinished returns ordered from the first pending subtransaction on.
+func (t *subtransactionTable) listUnfinished() []orderedSubtransaction {
+	for len(t.ordered) > 0 && t.ordered[0].Proposal == nil {
+		t.ordered[0], t.ordered = orderedSubtransaction{}, t.ordered[1:]
+	}
+	return t.ordered
 }
 
 // GetPosition returns the position of s in this partition.
@@ -72,9 +94,12 @@ func (s *Subtransaction) HasPartnerInputs() bool {
 	return true
 }
 
-// IsRunnable reports whether an execution would give the own input, or has new inputs of the partners to use.
+// IsRunnable reports whether an execution would give the own input without conditions, or has new inputs of the partners to use.
 func (s *Subtransaction) IsRunnable() bool {
-	return s.inputs[s.ownIndex] == nil || s.hasNewInput && s.HasPartnerInputs()
+	if s.isApplied {
+		return s.summarizeVerdicts(-1).MissingResultCount == 0
+	}
+	return s.inputs[s.ownIndex] == nil || s.hasOpenConditions() || s.hasNewInput && s.HasPartnerInputs()
 }
 
 // HasAwaitedInput reports whether s still lacks an input, more than duration after the frontier has covered it.
@@ -90,11 +115,26 @@ func (s *Subtransaction) recordAnswer(received *answer) {
 	case received.kind == answerCollected:
 		s.isCollected = true
 	case len(received.input) > len(s.inputs[index]):
-		if s.Proposal.IsInBatch() {
-			s.inputs = slices.Clone(s.inputs)
-		}
-		s.inputs[index], s.hasNewInput, s.isCollected = received.input, true, false
+		s.setInput(index, received.input)
+		s.hasNewInput, s.isCollected = true, false
 	}
+}
+
+func (s *Subtransaction) setInput(index int, input []byte) {
+	if s.Proposal.IsInBatch() {
+		s.inputs = slices.Clone(s.inputs)
+	}
+	s.inputs[index] = input
+}
+
+// ListApplied returns the pending subtransactions for which IsApplied holds.
+func (x *Exchange) ListApplied() (applied []*Subtransaction) {
+	for _, s := range x.table.ordered {
+		if s.Proposal != nil && s.isApplied {
+			applied = append(applied, s.Subtransaction)
+		}
+	}
+	return applied
 }
 
 // HasPendingSubtransactions reports whether a subtransaction is added and not finished.
@@ -107,20 +147,25 @@ func (x *Exchange) GetLastPosition(partner slotmap.PartitionID) order.Position {
 
 // FindSubtransaction returns the pending subtransaction of p, which has payload, or nil.
 func (x *Exchange) FindSubtransaction(p Proposal, payload []byte) *Subtransaction {
-	if found := x.table.pending[decodeAttemptID(payload)]; found != nil && found.Proposal == p {
+	if found := x.table.pending[DecodeAttemptID(payload)]; found != nil && found.Proposal == p {
 		return found
 	}
 	return nil
 }
 
 // AddSubtransaction runs when p becomes pending. It returns false if position is not that of the envelope in payload.
-// The proposal then has no effect (rule X3).
-func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payload []byte) bool {
-	t, added := &x.table, &Subtransaction{envelope: DecodeEnvelope(payload), Proposal: p}
+// The proposal then has no effect (rule X3). It replaces a pending subtransaction of the attempt, as after a snapshot.
+func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payload []byte, usesVerdicts bool) bool {
+	t, added := &x.table, &Subtransaction{envelope: DecodeEnvelope(payload), Proposal: p, usesVerdicts: usesVerdicts}
 	if added.ownIndex = added.envelope.findParticipant(x.options.Partition); added.ownIndex < 0 || added.GetPosition() != position {
 		return false
 	}
-	added.inputs, t.arrivals = make([][]byte, len(added.envelope.Participants)), append(t.arrivals, added)
+	if replaced := t.pending[added.envelope.Attempt]; replaced != nil {
+		x.DropSubtransaction(replaced)
+	}
+	index := sort.Search(len(t.ordered), func(index int) bool { return position.IsBefore(t.ordered[index].position) })
+	added.inputs, t.ordered = make([][]byte, len(added.envelope.Participants)), slices.Insert(t.ordered, index, orderedSubtransaction{position, added})
+	x.usesVerdicts = x.usesVerdicts || usesVerdicts
 	t.pending[added.envelope.Attempt] = added
 	for _, partner := range added.envelope.Participants {
 		if t.lastPositions[partner.Partition].IsBefore(position) {
@@ -128,7 +173,9 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 		}
 	}
 	for _, early := range t.earlyAnswers.takeValue(added.envelope.Attempt) {
-		added.recordAnswer(&early)
+		if !x.deferAnswer(&early) {
+			added.recordAnswer(&early)
+		}
 	}
 	return true
 }
@@ -137,8 +184,12 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 func (x *Exchange) applyAnswer(received *answer) {
 	t := &x.table
 	if s := t.pending[received.attempt]; s != nil {
-		s.recordAnswer(received)
-		x.host.ResumeSubtransaction(s)
+		if !x.deferAnswer(received) {
+			s.recordAnswer(received)
+			x.schedule.hasNewInput = true
+			x.updateCertainty(s)
+			x.host.ResumeSubtransaction(s)
+		}
 	} else if t.finished.findValue(received.attempt) == nil {
 		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input), x.options.CacheBytes)
 	}
@@ -147,16 +198,27 @@ func (x *Exchange) applyAnswer(received *answer) {
 // RecordExecution follows an execution of s with usedInputs, a result of GetInputs. It publishes ownInput if that has grown.
 func (x *Exchange) RecordExecution(s *Subtransaction, usedInputs [][]byte, ownInput []byte) {
 	s.hasNewInput = &s.inputs[0] != &usedInputs[0]
-	if len(ownInput) > len(s.inputs[s.ownIndex]) {
-		s.inputs[s.ownIndex], s.publishedAt = ownInput, x.host.GetMonotonic()
+	published, wasConditional := s.GetOwnInput(), s.hasOpenConditions()
+	if s.conditions = nil; len(ownInput) <= len(published) { // Rule 8 has allowed the execution.
+		return
+	}
+	if !bytes.HasPrefix(ownInput, published) {
+		failInvariant("the subtransaction at %v has the input %.100q, but has published %.100q", s.GetPosition(), ownInput, published)
+	}
+	x.schedule.isUrgent = x.schedule.isUrgent || s.wasCandidate && published == nil
+	if s.inputs[s.ownIndex], s.publishedAt = ownInput, x.host.GetMonotonic(); s.usesVerdicts && published != nil && !wasConditional {
+		x.publishResult(s)
+	} else {
 		x.publishAnswer(s, answer{kind: answerInput, input: ownInput})
 	}
+	x.updateCertainty(s)
 }
 
 // FinishSubtransaction follows the final state of s. It stores the own input if s has taken effect, and otherwise tells the partners.
 func (x *Exchange) FinishSubtransaction(s *Subtransaction, hasEffect bool) {
-	if hasEffect && (s.isVoid || !s.HasPartnerInputs()) {
-		failInvariant("the subtransaction at %v has taken effect with isVoid=%t and HasPartnerInputs=%t", s.GetPosition(), s.isVoid, s.HasPartnerInputs())
+	if hasEffect && (s.isVoid || !s.HasPartnerInputs()) || !hasEffect && s.isCertain {
+		failInvariant("the subtransaction at %v ends with hasEffect=%t, isVoid=%t, isCertain=%t and HasPartnerInputs=%t",
+			s.GetPosition(), hasEffect, s.isVoid, s.isCertain, s.HasPartnerInputs())
 	}
 	x.DropSubtransaction(s)
 	size := 0
@@ -164,13 +226,19 @@ func (x *Exchange) FinishSubtransaction(s *Subtransaction, hasEffect bool) {
 		size += len(input)
 	}
 	if hasEffect {
-		x.Rows.putInput(s)
+		if !s.isApplied {
+			x.Rows.putInput(s)
+		}
 		x.Retention.AddInputs(s.GetPosition(), size)
 	} else if !s.isVoid {
 		x.publishAnswer(s, answer{kind: answerVoid})
 		s.isVoid = true
 	}
 	x.table.finished.putValue(s.envelope.Attempt, s, size, x.options.CacheBytes)
+	if hasEffect {
+		x.markCertain(s)
+	}
+	s.conditions, s.deferredAnswers = nil, nil
 }
 
 // DropSubtransaction ends s without a result, because a snapshot replaces it.
@@ -180,4 +248,7 @@ func (x *Exchange) DropSubtransaction(s *Subtransaction) {
 	}
 	delete(x.table.pending, s.envelope.Attempt)
 	s.Proposal = nil
+	if x.schedule.hasNewInput = true; s.wasCandidate {
+		x.schedule.unfinishedCount--
+	}
 }

@@ -20,13 +20,14 @@ const (
 )
 
 // Suspension describes one suspended proposal of the type P.
-type Suspension[P any] struct {
+type Suspension[ID comparable, P any] struct {
 	Proposal P
 	Position order.Position
 	// Keys are sorted. SlotKeys has the slot key of each slot that the proposal accesses.
 	Keys, SlotKeys []order.KeyHash
 	Size           int
 
+	awaited    []ID
 	successors []P // name it as their predecessor (rule 8)
 	isResolved bool
 }
@@ -37,8 +38,8 @@ type Suspension[P any] struct {
 //  1. A proposal is added once, and removed once.
 //  2. queue starts with an unresolved proposal, and the counts are those of the unresolved ones.
 type SuspensionTable[ID comparable, P any] struct {
-	proposals map[ID]*Suspension[P]
-	queue     []*Suspension[P] // by position
+	proposals map[ID]*Suspension[ID, P]
+	queue     []*Suspension[ID, P] // by position
 	byteCount int
 	// waitStart is the time since which the first of queue has been the first, or has held the stable position.
 	waitStart time.Duration
@@ -63,12 +64,17 @@ func (t *SuspensionTable[ID, P]) GetCount() int { return len(t.proposals) }
 // HasProposal reports whether the proposal id is suspended.
 func (t *SuspensionTable[ID, P]) HasProposal(id ID) bool { return t.proposals[id] != nil }
 
+// ListAwaited returns the predecessors of the suspended proposal id that are still suspended. Its others have taken effect.
+func (t *SuspensionTable[ID, P]) ListAwaited(id ID) []ID {
+	return slices.DeleteFunc(slices.Clone(t.proposals[id].awaited), func(awaitedID ID) bool { return !t.HasProposal(awaitedID) })
+}
+
 // GetFirst returns the suspension with the lowest position. The table must not be empty.
-func (t *SuspensionTable[ID, P]) GetFirst() *Suspension[P] { return t.queue[0] }
+func (t *SuspensionTable[ID, P]) GetFirst() *Suspension[ID, P] { return t.queue[0] }
 
 // ListSuspensions returns the suspended proposals in position order.
-func (t *SuspensionTable[ID, P]) ListSuspensions() iter.Seq[*Suspension[P]] {
-	return func(yield func(*Suspension[P]) bool) {
+func (t *SuspensionTable[ID, P]) ListSuspensions() iter.Seq[*Suspension[ID, P]] {
+	return func(yield func(*Suspension[ID, P]) bool) {
 		for _, s := range t.queue {
 			if !s.isResolved && !yield(s) {
 				return
@@ -119,12 +125,12 @@ func (t *SuspensionTable[ID, P]) HasConflict(keys []order.KeyHash, listSlots fun
 
 // AddProposal appends the proposal id. awaited are its predecessors that were suspended when it was. stableSince is the
 // time at which the stable position last rose.
-func (t *SuspensionTable[ID, P]) AddProposal(id ID, added *Suspension[P], awaited []ID, now, stableSince time.Duration) {
+func (t *SuspensionTable[ID, P]) AddProposal(id ID, added *Suspension[ID, P], awaited []ID, now, stableSince time.Duration) {
 	if t.HasProposal(id) {
 		failInvariant("the proposal at %v is suspended twice", added.Position)
 	}
 	if t.IsEmpty() {
-		t.proposals, t.keyCounts, t.slotCounts = map[ID]*Suspension[P]{}, map[order.KeyHash]int{}, map[order.KeyHash]int{}
+		t.proposals, t.keyCounts, t.slotCounts = map[ID]*Suspension[ID, P]{}, map[order.KeyHash]int{}, map[order.KeyHash]int{}
 		t.waitStart = max(stableSince, now-SuspensionDelay)
 	}
 	for _, awaitedID := range awaited {
@@ -132,7 +138,7 @@ func (t *SuspensionTable[ID, P]) AddProposal(id ID, added *Suspension[P], awaite
 			predecessor.successors = append(predecessor.successors, added.Proposal)
 		}
 	}
-	t.proposals[id], t.queue = added, append(t.queue, added)
+	t.proposals[id], t.queue, added.awaited = added, append(t.queue, added), awaited
 	t.highestTimestamp, t.lastAddedAt = max(t.highestTimestamp, added.Position.Timestamp), now
 	t.addCounts(added, 1)
 }
@@ -161,7 +167,7 @@ func (t *SuspensionTable[ID, P]) RemoveProposal(id ID, stable, durable order.Pos
 	return removed.successors
 }
 
-func (t *SuspensionTable[ID, P]) addCounts(s *Suspension[P], delta int) {
+func (t *SuspensionTable[ID, P]) addCounts(s *Suspension[ID, P], delta int) {
 	addToKeys := func(counts map[order.KeyHash]int, keys []order.KeyHash) {
 		for _, key := range keys {
 			if counts[key] += delta; counts[key] == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // immediateDispatchCount is the number of dispatches of a transaction after which each further one waits for a tick.
@@ -73,7 +74,7 @@ func (c *core) areOwnersKnown(parts []command.Operation) bool {
 }
 
 func (c *core) startTransaction(t *transaction, parts []command.Operation) {
-	command.ConvertToPieces(parts, &t.operation, rand.Uint64())
+	command.ConvertToPieces(parts, &t.operation, rand.Uint64(), c.clusterVersion.Get() >= formats.Cluster3)
 	receiveReply := func(reply operation.Reply) { c.receivePieceReply(t, reply) }
 	for _, part := range parts {
 		piece := c.addRequest(t.session, t.deriveTask(part, receiveReply))
@@ -92,6 +93,9 @@ func (t *task) deriveTask(operation command.Operation, receiveReply func(operati
 func (c *core) receivePieceReply(t *transaction, reply operation.Reply) {
 	if t.pendingCount--; t.pendingCount == 0 && t.deferredReply != nil {
 		c.sendReply(t.requester, *t.deferredReply)
+	}
+	if reply.Outcome == replica.OutcomeExecuted && len(reply.Data) == 0 { // The assembler has the result (rule V7).
+		reply = operation.ReplyUnknown
 	}
 	if t.isAnswered || reply.Outcome == replica.OutcomeUnknown && t.pendingCount > 0 {
 		return

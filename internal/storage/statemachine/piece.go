@@ -3,6 +3,7 @@ package statemachine
 import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/execution/verdict"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -20,6 +21,37 @@ func (m *Machine) ExecutePiece(position order.Position, keys []order.KeyHash, pa
 		m.options.Waiters.NotifyKeys(keys)
 	}
 	return result
+}
+
+// AssembleReply finishes a piece whose result had NeedsResults.
+func (m *Machine) AssembleReply(position order.Position, payload []byte, inputs [][]byte, needsReply bool) []byte {
+	reply, err := command.AssembleReply(m.beginExecution(position), position, payload, inputs, needsReply)
+	if err != nil {
+		m.stopOnExecutionError(position, err)
+	}
+	return reply
+}
+
+// ForecastVerdicts evaluates pending, which must not be empty, on the latest rows.
+func (m *Machine) ForecastVerdicts(pending []verdict.Pending) {
+	prepareState := func(payloads [][]byte) command.State {
+		m.PrefetchMemory(payloads)
+		return m.beginCommand()
+	}
+	if err := m.forecaster.ForecastVerdicts(pending, prepareState); err != nil {
+		m.stopOnExecutionError(pending[0].Position, err)
+	}
+}
+
+// UsesVerdicts is command.UsesVerdicts.
+func (*Machine) UsesVerdicts(payload []byte) bool { return command.UsesVerdicts(payload) }
+
+// RequireRows is command.RequireRows.
+func (*Machine) RequireRows(payload []byte) { command.RequireRows(payload) }
+
+// FindTokenKey is command.FindTokenKey.
+func (*Machine) FindTokenKey(payload []byte) (key order.KeyHash, hasToken bool) {
+	return command.FindTokenKey(payload)
 }
 
 func buildExchangeKey(key []byte) []byte { return append([]byte{rowformat.RowExchange}, key...) }

@@ -119,11 +119,13 @@ func TestCartsOnHotCountersOfTwoPartitionsFormNoQueue(t *testing.T) {
 	})
 }
 
-// setDelayInsideSites sets the one-way delay between the two nodes of each site.
+// setDelayInsideSites sets the one-way delay between the nodes of each site.
 func (c *Cluster) setDelayInsideSites(hopDelay time.Duration) {
 	for _, site := range c.Sites {
 		for index, m := range site {
-			c.network.ChangeCondition(m.address, site[1-index].address, func(link *simnet.Condition) { link.Delay = hopDelay })
+			for _, other := range slices.Delete(slices.Clone(site), index, index+1) {
+				c.network.ChangeCondition(m.address, other.address, func(link *simnet.Condition) { link.Delay = hopDelay })
+			}
 		}
 	}
 }
@@ -136,7 +138,9 @@ func TestCartsBeyondTheCapacityOfHotCountersAreOnlyRefused(t *testing.T) {
 		runScenario(t, Scenario{Seed: seed, Workload: keepFirstSites(newBookingLoad(t, 6*time.Second), 3), NodesPerSite: 2, InjectFaults: func(ctx context.Context, c *Cluster) error {
 			c.setDelayInsideSites(hopDelay)
 			c.SleepUntil(time.Second)
-			latencies, err := c.measureLatencies(ctx, rate*seconds, time.Second/rate, buildHotCart)
+			latencies, err := c.measureLatencies(ctx, rate*seconds, time.Second/rate, func(index int) []any {
+				return append(buildHotCart(index), 2, "GET", 2) // It is then not separable.
+			})
 			executedCount = len(latencies)
 			summarizeLatencies(t, "hot carts", latencies)
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/execution/verdict"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
@@ -108,6 +109,16 @@ func (m chargedMachine) ExecutePiece(position order.Position, keys []order.KeyHa
 	}
 	m.processor.spendTime(0)
 	return result
+}
+
+func (m chargedMachine) AssembleReply(position order.Position, payload []byte, inputs [][]byte, needsReply bool) []byte {
+	m.processor.spendTime(unfinishedPieceCost)
+	return m.StateMachine.AssembleReply(position, payload, inputs, needsReply)
+}
+
+func (m chargedMachine) ForecastVerdicts(pending []verdict.Pending) {
+	m.processor.spendTime(time.Duration(len(pending)) * unfinishedPieceCost)
+	m.StateMachine.ForecastVerdicts(pending)
 }
 
 func (m chargedMachine) Read(payload []byte) ([]byte, bool) {

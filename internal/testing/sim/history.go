@@ -51,7 +51,7 @@ func newHistory(c *Cluster, keyCount int) history {
 // same payload, so that a replica can share their evaluation.
 func (h *history) addOperation(operation *Operation) []byte {
 	operation.number, operation.observedKeys = len(h.operations), operation.Keys
-	h.operations = append(h.operations, operation)
+	h.operations, operation.submitEvent = append(h.operations, operation), h.cluster.countEvent()
 	if operation.IsRead {
 		operation.observedKeys = operation.listOrderedKeys()
 	}
@@ -91,7 +91,7 @@ func (h *history) getOperation(payload []byte) *Operation {
 	if len(payload) >= 4+crc32.Size && crc32.ChecksumIEEE(payload) != checksumResidue {
 		h.cluster.failf("a payload of %d bytes has a wrong checksum", len(payload))
 	}
-	return h.operations[binary.LittleEndian.Uint32(payload)]
+	return h.operations[binary.LittleEndian.Uint32(payload)&^(verdictFlag<<(8*verdictFlagIndex))]
 }
 
 // checkWrite checks that m is about to execute write where every other replica does, on the same keys.

@@ -103,7 +103,7 @@ func (h *history) revealWrite(write *Operation) {
 			h.revealWrite(h.lists[key][index-1])
 		}
 	}
-	h.executionIndexes[write] = len(h.executionIndexes)
+	h.executionIndexes[write], write.revealEvent = len(h.executionIndexes), h.cluster.countEvent()
 }
 
 func (h *history) revealSeenWrites(read *Operation) {

@@ -30,12 +30,14 @@ type machine struct {
 	rowChanges []exchangeRowChange
 	// latePositions are those of the executed proposals whose suspended rows remain.
 	latePositions []order.Position
+	// appliedInputs has the own input of each piece that was executed before its reply.
+	appliedInputs map[order.Position][]byte
 	// These cover the writes that were executed since the start or the last snapshot.
 	highestPosition, lastGlobalPosition order.Position
 }
 
 func newMachine(n *Node, restored checkpoint) *machine {
-	m := &machine{node: n, history: &n.cluster.history, lengths: make([]int, n.cluster.options.KeyCount), checkpoint: restored}
+	m := &machine{node: n, history: &n.cluster.history, lengths: make([]int, n.cluster.options.KeyCount), checkpoint: restored, appliedInputs: map[order.Position][]byte{}}
 	copy(m.lengths, restored.lengths)
 	return m
 }
@@ -122,6 +124,10 @@ func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 
 // AddTimeBounds implements replica.StateMachine. No simulated command depends on the time.
 func (m *machine) AddTimeBounds(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+	if t := m.history.getOperation(payload).transaction; t != nil && t.usesVerdicts {
+		payload = slices.Clone(payload)
+		payload[verdictFlagIndex] |= verdictFlag
+	}
 	return payload, true
 }
 

@@ -378,15 +378,21 @@ func (n *Node) fetchSnapshot() {
 		n.deliverInput(func() {
 			n.isFetchingSnapshot = false
 			n.replica.SetSnapshotPosition(order.Position{})
-			n.finishBatch()
-			if !response.IsCut && n.GetStatus().Stable.IsBefore(snapshot.Position) {
-				c.tracef("site %d installs the snapshot of site %d at %s", n.site, source.site, formatPosition(snapshot.Position))
-				n.disk.store = snapshot
-				*n.machine = *newMachine(n, snapshot)
-				c.failOnError(n.replica.InstallSnapshot(snapshot.Checkpoint))
+			if n.finishBatch(); !response.IsCut {
+				n.installSnapshot(source, snapshot)
 			}
 		})
 	})
+}
+
+// installSnapshot ignores a snapshot that is not after the stable position. No batch may be running.
+func (n *Node) installSnapshot(source *Node, snapshot checkpoint) {
+	if c := n.cluster; n.GetStatus().Stable.IsBefore(snapshot.Position) {
+		c.tracef("site %d installs the snapshot of site %d at %s", n.site, source.site, formatPosition(snapshot.Position))
+		n.disk.store = snapshot
+		*n.machine = *newMachine(n, snapshot)
+		c.failOnError(n.replica.InstallSnapshot(snapshot.Checkpoint))
+	}
 }
 
 // traceStatus traces the replica's status if it changed in more than the timestamps of its positions.

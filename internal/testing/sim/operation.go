@@ -60,6 +60,9 @@ type Operation struct {
 	indexes      map[Key]int    // of the write in each list that has it
 	// hasCheckedTimeBounds is set once a replica has found the time bounds of any attempt not to be outdated.
 	hasCheckedTimeBounds bool
+	// These are results of countEvent. revealEvent is zero until the write is revealed.
+	submitEvent, revealEvent uint64
+	forecasts                []lengthForecast
 }
 
 // IsAcknowledged reports whether the operation was answered with OutcomeExecuted.

@@ -15,6 +15,9 @@ import (
 // FirstTransactionSeed starts the seeds that run several partitions, with transactions across them.
 const FirstTransactionSeed = 1_000_000_000_000
 
+// FirstVerdictSeed starts those of them in which most transactions use verdicts.
+const FirstVerdictSeed = 2 * FirstTransactionSeed
+
 // collectionInterval is the time between two steps of a replica.Collector.
 const collectionInterval = 150 * time.Millisecond
 
@@ -23,6 +26,9 @@ type Partitions struct {
 	Clusters []*Cluster
 	// SiteLink applies between the replicas of one site. It uses only Delay, Jitter, LossRate, DuplicationRate and IsCut.
 	SiteLink Link
+	// UsesVerdicts applies to each further transaction of one round whose pieces are writes without padding.
+	UsesVerdicts bool
+	eventCount   uint64
 }
 
 // NewPartitions returns count clusters of running, empty replicas.
@@ -39,9 +45,10 @@ func NewPartitions(options Options, count int) *Partitions {
 // Submit sends each of pieces to the replica of its partition at site.
 func (p *Partitions) Submit(site knowledge.Site, roundCount int, pieces map[slotmap.PartitionID]Command) (operations []*Operation) {
 	t := &transaction{Transaction: replica.Transaction{ID: p.Clusters[0].random.Uint64()}, roundCount: roundCount, attempts: map[order.Timestamp][]publishedPiece{}}
+	t.usesVerdicts = p.UsesVerdicts && roundCount == 1
 	for _, c := range p.Clusters {
-		if _, isParticipant := pieces[c.partition]; isParticipant {
-			t.Partitions = append(t.Partitions, c.partition)
+		if command, isParticipant := pieces[c.partition]; isParticipant {
+			t.Partitions, t.usesVerdicts = append(t.Partitions, c.partition), t.usesVerdicts && command.PaddingBytes == 0 && !command.IsRead
 		}
 	}
 	for _, partition := range t.Partitions {
@@ -49,6 +56,7 @@ func (p *Partitions) Submit(site knowledge.Site, roundCount int, pieces map[slot
 		command.transaction = t
 		operations = append(operations, p.Clusters[partition].nodes[site].Submit(command))
 	}
+	t.pieces = operations
 	return operations
 }
 
@@ -107,7 +115,7 @@ func (p *Partitions) CheckConvergence() error {
 			return err
 		}
 	}
-	return nil
+	return p.checkTransactions()
 }
 
 // runTransactionSeed gives each partition its own scheme, commands and faults, so that partners often lack a majority.
@@ -116,7 +124,12 @@ func runTransactionSeed(seed uint64, trace io.Writer) Report {
 	options := drawOptions(random, 3)
 	options.Seed, options.Trace, options.KeyCount = seed, trace, drawElement(random, 1, 4, 8, 16)
 	options.PausesSteps, options.HasLongRows = random.IntN(2) == 0, random.IntN(4) == 0
-	p := NewPartitions(options, 2+random.IntN(2))
+	maxPartitionCount := 3
+	if seed >= FirstVerdictSeed {
+		maxPartitionCount = 4
+	}
+	p := NewPartitions(options, 2+random.IntN(maxPartitionCount-1))
+	p.UsesVerdicts = seed >= FirstVerdictSeed
 	var scenarios []*scenario
 	for _, c := range p.Clusters {
 		scenarios = append(scenarios, &scenario{Cluster: c, globalRate: drawElement(random, 0, 0, 0.1), scriptRate: drawElement(random, 0, 0, 0.2)})
@@ -171,7 +184,11 @@ func (p *Partitions) runPhases(scenarios []*scenario) error {
 // submitTransactions submits a pipeline of random transactions on one session.
 func (p *Partitions) submitTransactions(s *scenario) {
 	site, session := s.drawNode().site, s.random.Uint64N(3)
-	for range drawElement(s.random, 1, 1, 2, 4) {
+	count := drawElement(s.random, 1, 1, 2, 4)
+	if p.UsesVerdicts { // Early verdicts need queues.
+		count *= drawElement(s.random, 1, 2, 4)
+	}
+	for range count {
 		pieces := map[slotmap.PartitionID]Command{}
 		for _, partition := range s.random.Perm(len(p.Clusters))[:2+s.random.IntN(len(p.Clusters)-1)] {
 			command := Command{Session: session}
@@ -186,6 +203,10 @@ func (p *Partitions) submitTransactions(s *scenario) {
 			}
 			pieces[slotmap.PartitionID(partition)] = command
 		}
-		p.Submit(site, drawElement(s.random, 1, 1, 1, 3), pieces)
+		if p.UsesVerdicts {
+			p.Submit(site, drawElement(s.random, 1, 1, 1, 1, 1, 1, 1, 3), pieces)[0].transaction.needsRows = s.drawBool(0.05)
+		} else {
+			p.Submit(site, drawElement(s.random, 1, 1, 1, 3), pieces)
+		}
 	}
 }

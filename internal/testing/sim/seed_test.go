@@ -30,7 +30,7 @@ func TestQuickSeeds(t *testing.T) {
 	for _, name := range requiredCounts {
 		report.Counts[name] += 0
 	}
-	for _, name := range transactionCounts {
+	for _, name := range verdictCounts {
 		delete(report.Counts, name)
 	}
 	for name, count := range report.Counts {

@@ -8,9 +8,10 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	crosspartition "github.com/vurelia/onetrip/internal/execution/transaction"
 )
 
-// The first replica that executes any piece of a transaction appends all its pieces to the histories of their partitions.
+// Without verdicts, the first replica that executes any piece of a transaction appends all its pieces to the histories of their partitions.
 // The checks of each history then show that the transaction is atomic and strictly serializable.
 
 // transaction is what the pieces of one transaction share.
@@ -20,6 +21,11 @@ type transaction struct {
 	roundCount int
 	// attempts has, by timestamp, what each participant has published.
 	attempts map[order.Timestamp][]publishedPiece
+	pieces   []*Operation
+	// With usesVerdicts, needsRows makes the verdicts void every attempt.
+	usesVerdicts, needsRows bool
+	// effectiveTimestamp is that of the attempt that has taken effect at some replica, or zero.
+	effectiveTimestamp order.Timestamp
 }
 
 type publishedPiece struct {
@@ -31,9 +37,11 @@ type publishedPiece struct {
 
 // ExecutePiece implements replica.PieceMachine.
 func (m *machine) ExecutePiece(position order.Position, keys []Key, payload []byte, inputs [][]byte, needsReply bool) (result order.PieceResult) {
-	m.checkAccess()
+	if m.checkAccess(); m.UsesVerdicts(payload) {
+		return m.executeSubtransaction(position, keys, payload, inputs, needsReply)
+	}
 	c, operation := m.node.cluster, m.history.getOperation(payload)
-	t, ownIndex := operation.transaction, slices.Index(operation.transaction.Partitions, c.partition)
+	t, ownIndex := operation.transaction, operation.getParticipantIndex()
 	published := m.publishPiece(operation, position, keys, ownIndex)
 	knownCount := t.roundCount
 	for index, input := range inputs {
@@ -58,6 +66,7 @@ func (m *machine) ExecutePiece(position order.Position, keys []Key, payload []by
 			h.revealWrite(p.operation)
 		}
 	}
+	t.recordEffect(c, position.Timestamp)
 	result.HasEffect = true
 	result.Reply, _ = m.Execute(position, keys, payload, needsReply)
 	return result
@@ -90,7 +99,10 @@ type exchangeRowChange struct {
 func (m *machine) PutExchangeRow(position order.Position, key, value []byte) {
 	m.checkAccess()
 	m.rowChanges = append(m.rowChanges, exchangeRowChange{position, string(key), bytes.Clone(value)})
-	m.latePositions = slices.DeleteFunc(m.latePositions, func(late order.Position) bool { return late == position && value == nil })
+	isApplied := m.appliedInputs[position] != nil && bytes.HasSuffix(value, m.appliedInputs[position])
+	if bytes.Equal(key, crosspartition.BuildSuspendedRowKey(position)) && (value == nil || isApplied) {
+		m.latePositions = slices.DeleteFunc(m.latePositions, func(late order.Position) bool { return late == position })
+	}
 }
 
 // GetExchangeRow implements replica.PieceMachine.

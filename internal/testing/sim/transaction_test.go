@@ -18,13 +18,22 @@ var transactionCounts = []string{
 	"ExecutedPieces", "VoidPieces", "UnissuedPieces", "LatePieces", "InputQueries", "CollectedInputs", "CollectedAnswers", "Suspensions", "LateWrites",
 }
 
-func TestTransactionSeeds(t *testing.T) {
+// verdictCounts adds those that need separable transactions.
+var verdictCounts = append([]string{"EarlyVerdicts", "ForecastProposals", "DeferredReplies", "LateAssemblies", "RowFallbacks"}, transactionCounts...)
+
+func TestTransactionSeeds(t *testing.T) { checkSeeds(t, FirstTransactionSeed, 80, transactionCounts) }
+
+func TestVerdictSeeds(t *testing.T) {
+	checkSeeds(t, FirstVerdictSeed, 40, verdictCounts)
+}
+
+func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounts []string) {
 	testutil.SkipIfShort(t)
-	report := RunSeeds(FirstTransactionSeed, FirstTransactionSeed+80, runtime.GOMAXPROCS(0))
+	report := RunSeeds(firstSeed, firstSeed+seedCount, runtime.GOMAXPROCS(0))
 	for _, failure := range report.Failures {
 		t.Errorf("go run ./cmd/onetrip-sim --seed %d: %v", failure.Seed, failure.Err)
 	}
-	for _, name := range transactionCounts {
+	for _, name := range expectedCounts {
 		if report.Counts[name] == 0 {
 			t.Errorf("no seed covers %s", name)
 		}

@@ -1,0 +1,105 @@
+package transaction
+
+import (
+	"math"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// An early verdict lets a partner execute a transaction before its ancestors: the proposals that precede it through a chain of conflicts,
+// in any partition. A request that starts afterwards must not become one of them. So a verdict is published only once each partition that can
+// have an ancestor has decided its order that far (rule V9). Replicas learn that from the reports that end their exchange messages.
+
+// maxReportedCount bounds the subtransactions that one report, or one search for candidates, examines.
+const maxReportedCount = 2048
+
+// report stays true for ever: every proposal of its partition through decided is committed or aborted, and each of its
+// subtransactions there has had an input from each partner, unless that partner is in dependencies.
+type report struct {
+	decided      order.Position
+	dependencies []dependency
+}
+
+// dependency describes the subtransactions of a report that lack the input of one partner.
+type dependency struct {
+	// Participant has the partner, and the highest epoch of its subtransactions.
+	Participant
+	lowestTimestamp order.Timestamp
+}
+
+func serializeReport(c *codec.Coder, coded *report) {
+	order.SerializePosition(c, &coded.decided, 0)
+	if count := codec.Length(c, len(coded.dependencies)); c.IsDecoding() {
+		coded.dependencies = make([]dependency, count)
+	}
+	for index := range coded.dependencies {
+		serializeParticipant(c, &coded.dependencies[index].Participant)
+		codec.Signed(c, &coded.dependencies[index].lowestTimestamp, coded.decided.Timestamp)
+	}
+}
+
+// updateOwnReport recomputes x.ownReport.
+func (x *Exchange) updateOwnReport() {
+	own := &x.ownReport
+	own.decided, own.dependencies = x.host.GetDecidedPosition(), own.dependencies[:0]
+	for index, s := range x.table.listUnfinished() {
+		if own.decided.IsBefore(s.position) {
+			break
+		}
+		if index == maxReportedCount {
+			own.decided = order.Position{Epoch: s.position.Epoch, Timestamp: s.position.Timestamp - 1}
+			break
+		}
+		for partnerIndex := 0; s.Proposal != nil && !s.isVoid && partnerIndex < len(s.inputs); partnerIndex++ {
+			if s.inputs[partnerIndex] == nil && partnerIndex != s.ownIndex {
+				own.addDependency(s.envelope.Participants[partnerIndex], s.position.Timestamp)
+			}
+		}
+	}
+}
+
+func (r *report) addDependency(partner Participant, timestamp order.Timestamp) {
+	for index := range r.dependencies {
+		if d := &r.dependencies[index]; d.Partition == partner.Partition {
+			d.Epoch, d.lowestTimestamp = max(d.Epoch, partner.Epoch), min(d.lowestTimestamp, timestamp)
+			return
+		}
+	}
+	r.dependencies = append(r.dependencies, dependency{partner, timestamp})
+}
+
+// findFixedTimestamp returns a timestamp through which the ancestors of the subtransactions that x.ownReport covers are decided.
+func (x *Exchange) findFixedTimestamp() order.Timestamp {
+	fixed, visited := order.MaxTimestamp, append(make([]slotmap.PartitionID, 0, 8), x.options.Partition)
+	for index := 0; index < len(visited); index++ {
+		for _, d := range x.getReport(visited[index]).dependencies {
+			fixed = min(fixed, max(d.lowestTimestamp-1, x.getReport(d.Partition).findCoveredTimestamp(d.Epoch)))
+			if d.lowestTimestamp <= fixed && !slices.Contains(visited, d.Partition) {
+				visited = append(visited, d.Partition)
+			}
+		}
+	}
+	return fixed
+}
+
+// getReport returns the zero report for a partition that has sent none.
+func (x *Exchange) getReport(partition slotmap.PartitionID) *report {
+	if partition == x.options.Partition {
+		return &x.ownReport
+	}
+	return &x.getPartner(partition).report
+}
+
+// findCoveredTimestamp returns the timestamp through which r covers epoch. It then covers all earlier epochs.
+func (r *report) findCoveredTimestamp(epoch order.Epoch) order.Timestamp {
+	switch {
+	case r.decided.Epoch > epoch:
+		return order.MaxTimestamp
+	case r.decided.Epoch == epoch:
+		return r.decided.Timestamp
+	}
+	return math.MinInt64
+}
