@@ -32,6 +32,8 @@ The delay is that of a probe hold, polled every 0.25 s at another site. Each fig
 
 With the cursor, each run was back under 1 s by the end. The reported case, 25,500 a second with 60,000 for 10 s, had at most 1.4 s.
 
+Keys with refunds now have proposals of their own. So `TestPartitionServesOtherKeysWhileItsPartnerHasNoMajority` gives its blocked key a refund, to keep it in the proposal of the hold that must pass it.
+
 ## What remains
 
 The target is missed by up to a second at saturation. A trace of the scans shows why: the sweep has 32,768 units in flight at a latency of 250 ms, which is 98,000 keys a second, and equals what the clients were admitted.

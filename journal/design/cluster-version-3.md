@@ -44,6 +44,8 @@ until it has the new membership.
 | `TestStagedPagesAreKeptUnderClusterVersion1`, `TestTransactionKeepsTheLowerKeyLimitBeforeTheFinalization`, `TestLaterPassSendsWholeRowsBeforeClusterVersion2`, `TestListingThatPrecedesTheMembershipIsDividedUnderClusterVersion1`, `TestListingUnderAnOutdatedClusterVersionReadsACut`, `TestLinkTellsEachEndTheClusterVersionOfTheOther`, and the version-1 cases of ten others | Their conditions are deleted, with six mutations |
 | `TestPartOfAListingIsDividedAgainAfterTheFinalization` | `TestPartOfAListingNeedsNoCut` |
 | `TestLoggedSettlementReplaysByItsOwnRules`, `TestLoggedTokenKeepsItsRowUnderAFutureBound` | They use the released payload 3 instead of 5 and 6 |
+| `requireVersion1TokenForgotten` | It restores into a cluster of the latest version that started before the write. Otherwise the time of that start answers `RESOLVE`, and hides the horizon |
+| `TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash` | Its syncs are slow, since its mutant survived at some phases of the flushes |
 | `TestFirstUpgradedNodeRefusesNoReadElsewhere` | It starts from 0.5.0, and must pass |
 | `TestRollingUpgradeFailsNoCommand` | It goes from 2 to 3, whose formats differ, instead of from 3 to a pretended 4 |
 

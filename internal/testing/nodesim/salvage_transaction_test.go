@@ -178,6 +178,8 @@ func TestSalvageHasWriteThatIsAcknowledgedWithATransactionJustBeforeACrash(t *te
 		time.Sleep(storeFlushDuration)
 		p.stopLastSite()
 		m := p.Sites[0][0]
+		m.SetSyncDuration(survivorSyncDuration) // An early reply then precedes the sync at any phase of the flushes.
+		p.Sites[1][0].SetSyncDuration(survivorSyncDuration)
 		client := redis.NewClient(&redis.Options{Addr: m.ClientAddress, Dialer: p.clients.DialContext, Protocol: 2, MaxRetries: -1})
 		_, err := client.Pipelined(t.Context(), func(pipeline redis.Pipeliner) error {
 			pipeline.MSet(t.Context(), counterKeys[0], 1, counterKeys[1], 1)
