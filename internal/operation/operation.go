@@ -28,6 +28,4 @@ const (
 	// MaxCreditCost is the sum of Reply.Cost that a connection's credits converge to. Each reply costs at least 1,
 	// so a unit must be below the cost of a small write.
 	MaxCreditCost = 1 << 15
-	// SheddingDuration is how long a router's throttle, and a partition's short queue, outlast the overload.
-	SheddingDuration = 500 * time.Millisecond
 )

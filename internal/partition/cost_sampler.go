@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // The mean cost of a class follows a change only after a round trip, and a proposal cannot be refused. So some operations
@@ -15,7 +16,7 @@ const (
 	// A sample above underestimateFactor times its reserved cost is charged. Smaller errors cannot make the limit outlast a timeout.
 	underestimateFactor = 8
 	// maxSampleCost is about that of a script at the step limit. It bounds the effect of a preemption.
-	maxSampleCost = initialLimit
+	maxSampleCost = flowcontrol.InitialSize
 )
 
 // costSampler times one in samplingInterval of the admitted operations that have a command.CostClass. After an underestimate
@@ -42,12 +43,6 @@ func (s *costSampler) sampleCost(admitted *submission, measureDuration func(*com
 	}
 	s.remainingCount = samplingInterval
 	return cost - admitted.cost
-}
-
-func (p *Partition) chargeSampledCost(admitted *submission) {
-	excessCost := p.admission.costSampler.sampleCost(admitted, p.measureDuration)
-	admitted.cost += excessCost
-	p.admission.inFlightCost += excessCost
 }
 
 func (p *Partition) measureDuration(operation *command.Operation) time.Duration {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -30,18 +31,19 @@ func (a *admission) chargeDryRun(started *submission, dryRun command.DryRun) (ch
 	}
 	charge.cost = (dryRun.ReplyBytes + max(rewrittenBytes, dryRun.CopiedBytes)) / rowformat.LongValueBytes
 	started.cost += charge.cost
-	a.inFlightCost += charge.cost
-	a.dryRunCost += charge.cost
+	a.Window.Charge(flowcontrol.Cost{Slot: started.operation.Slot, Total: charge.cost})
+	a.addDryRunCost(charge.cost)
 	return charge
 }
 
 func (a *admission) releaseCharge(charge dryRunCharge) {
 	a.rewrittenKeys.ReleaseKeys(charge.keys)
-	a.dryRunCost -= charge.cost
+	a.addDryRunCost(-charge.cost)
 }
 
-func (a *admission) getAvailableCost() int {
-	return a.limiter.getAvailableCost() + min(a.dryRunCost, maxExemptCost)
+func (a *admission) addDryRunCost(cost int) {
+	a.dryRunCost += cost
+	a.ExemptCost = min(a.dryRunCost, maxExemptCost)
 }
 
 // findUndeclaredKeys implements replica.Options.FindUndeclaredKeys.

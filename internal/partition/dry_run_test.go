@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -27,24 +28,25 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		for range repeatCount {
 			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(operation.Reply) {}})
 		}
-		if cost := driver.admission.inFlightCost; cost != expectedCost {
+		if cost := driver.admission.Window.GetInFlightCost(); cost != expectedCost {
 			t.Errorf("%d times %s cost %d units, expected %d", repeatCount, line, cost, expectedCost)
 		}
 	}
 }
 
-func TestLowestLimitAdmitsTheLongValuesOfOneConnection(t *testing.T) {
-	var a admission
-	a.limitOffset = minLimit - baselineLimit
+func TestWindowAdmitsTheLongValuesOfOneConnectionBeyondItsSize(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	a := &driver.admission
+	a.Window.Charge(flowcontrol.Cost{Total: flowcontrol.InitialSize - 512})
 	var charges []dryRunCharge
-	for a.getAvailableCost() > 0 {
+	for a.Queue.GetLength() == 0 {
 		charges = append(charges, a.chargeDryRun(&submission{}, command.DryRun{ReplyBytes: rowformat.MaxValueBytes}))
+		driver.admitOperations([]submission{{done: func(operation.Reply) {}}})
 	}
 	for _, charge := range charges {
-		a.finishRequest(charge.cost)
 		a.releaseCharge(charge)
 	}
-	if len(charges) != 14 || a.getAvailableCost() != minLimit {
-		t.Errorf("admitted %d values and then had %d units, expected 14 and %d", len(charges), a.getAvailableCost(), minLimit)
+	if len(charges) != 14 || a.ExemptCost != 0 {
+		t.Errorf("admitted %d values and then exempted %d units, expected 14 and 0", len(charges), a.ExemptCost)
 	}
 }

@@ -18,7 +18,6 @@ type operationGroup struct {
 
 // addToGroup ends the group at a write whose dry run is likely to raise its cost, so that admission sees that at once.
 func (p *Partition) addToGroup(admitted *submission) {
-	p.chargeSampledCost(admitted)
 	g, operation := &p.group, &admitted.operation
 	cacheline.PrefetchSlice(operation.Keys)
 	cacheline.PrefetchSlice(operation.Claims)

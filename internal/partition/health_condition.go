@@ -31,7 +31,7 @@ func (p *Partition) checkHealthConditions() bool {
 		state.storeCapacityTime = now
 	}
 	if p.replica.CountSlowSyncs() > 0 {
-		p.admission.recordOverload()
+		p.recordOverload()
 	}
 	switch {
 	case p.hasSlowLog():
@@ -40,7 +40,7 @@ func (p *Partition) checkHealthConditions() bool {
 		cause = "it has no upper bound of the time; its wall clock may keep stepping"
 	case now-state.storeCapacityTime >= storeBacklogTimeout:
 		cause = "its store does not keep up with the writes"
-	case p.admission.needsFallbackRoute:
+	case p.fallbackRoute.isNeeded:
 		cause = "it executes the other sites' writes too slowly to admit its own"
 	case p.replica.IsClockAhead():
 		cause = "its protocol clock is far ahead"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -85,11 +86,12 @@ func TestLaggingReplicaReturnsItsWaitingOperationsInOrder(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, lagging.callOnLoop(t.Context(), func() error {
-		previous := lagging.admission.limiter
-		defer func() { lagging.admission.limiter = previous }()
-		lagging.admission.isBehind, lagging.admission.excessLag, lagging.admission.needsFallbackRoute = true, time.Second, true
+		window, blockingCost := &lagging.admission.Window, flowcontrol.Cost{Total: 10 * flowcontrol.InitialSize}
+		window.Charge(blockingCost)
+		defer window.Release(blockingCost, false)
+		lagging.fallbackRoute.isNeeded = true
 		if lagging.publishServing(); lagging.IsServing() {
-			return errors.New("the replica serves although needsDetour is set")
+			return errors.New("the replica serves although it needs the fallback route")
 		}
 		lagging.admitOperations(arrived)
 		if !slices.Equal(returnedIndexes, []int{0, 1, 2}) {

@@ -36,8 +36,7 @@ type inputs struct {
 	submissions []submission
 	calls       []func() // few: one for each store flush, snapshot and administrative request
 	// sweeps are bounded by maxPendingSweeps. Unlike calls, they do not need the machine, so they delay no batch.
-	sweeps        []replica.Request
-	hasOverflowed bool // an operation was refused
+	sweeps []replica.Request
 }
 
 // inbox passes inputs from other goroutines to the loop.
@@ -89,8 +88,6 @@ func (i *inbox) addSubmission(submitted submission) bool {
 	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
 		cacheline.PrefetchSlice(i.queued.submissions[len(i.queued.submissions):cap(i.queued.submissions)]) // for the next call
-	} else {
-		i.queued.hasOverflowed = true
 	}
 	shouldWake := hasCapacity && (!i.isDeferring || submitted.operation.Kind == command.KindStaleRead || submitted.operation.Participation != nil)
 	i.mutex.Unlock()

@@ -11,8 +11,8 @@ import (
 const (
 	// costUnitDuration is about a replica's CPU time for one key of a small write.
 	costUnitDuration = 10 * time.Microsecond
-	// A connection's credits cover targetStepDelay of execution. With less than a round trip, the replicas would idle between its windows.
-	creditUnitDuration = targetStepDelay / operation.MaxCreditCost
+	// A connection's credits cover 200 ms of execution. With less than a round trip, the replicas would idle between its windows.
+	creditUnitDuration = 200 * time.Millisecond / operation.MaxCreditCost
 	// longValueCreditCost is the Reply.Cost of rowformat.LongValueBytes, so that the credits cover 32 MiB.
 	longValueCreditCost = operation.MaxCreditCost * rowformat.LongValueBytes / (32 << 20)
 	// unmeasuredScriptCost lets an idle partition start the operation.InitialCreditCount scripts of about one connection.

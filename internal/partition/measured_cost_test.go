@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -15,13 +16,19 @@ const longScriptDuration = 5 * time.Millisecond
 
 // countAdmittedScripts returns how many scripts of as many sessions an idle partition starts, after executions of these durations.
 func countAdmittedScripts(t *testing.T, durations ...time.Duration) int {
-	d := admissionDriver{operation: compileOperation(t, "EVAL", "return 1", "1", "a")}
+	driver, script := newUnstartedPartition(t), compileOperation(t, "EVAL", "return 1", "1", "a")
+	a := &driver.admission
 	for _, duration := range durations {
-		d.measuredCosts.recordExecution(d.operation.CostClass, duration)
-		d.measuredCosts.recordExecution(compileOperation(t, "EVAL", "return 2", "1", "a").CostClass, longScriptDuration)
+		a.measuredCosts.recordExecution(script.CostClass, duration)
+		a.measuredCosts.recordExecution(compileOperation(t, "EVAL", "return 2", "1", "a").CostClass, longScriptDuration)
 	}
-	d.runSteps(time.Millisecond, 0, initialLimit)
-	return len(d.started)
+	arrived := make([]submission, flowcontrol.InitialSize)
+	for index := range arrived {
+		arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: script, done: func(operation.Reply) {}}
+	}
+	a.costSampler.skippedCount = -len(arrived) // A sample would depend on the real clock.
+	driver.admitOperations(arrived)
+	return len(arrived) - a.Queue.GetLength()
 }
 
 func TestAdmissionReservesTheMeasuredCostOfAScript(t *testing.T) {
@@ -31,8 +38,8 @@ func TestAdmissionReservesTheMeasuredCostOfAScript(t *testing.T) {
 		minExpected, maxExpected int
 	}{
 		"unmeasured": {nil, operation.InitialCreditCount, 2 * operation.InitialCreditCount},
-		"short":      {[]time.Duration{short, short}, initialLimit / 2, initialLimit},
-		"preempted":  {[]time.Duration{short, time.Second}, initialLimit / 8, initialLimit},
+		"short":      {[]time.Duration{short, short}, flowcontrol.InitialSize / 2, flowcontrol.InitialSize},
+		"preempted":  {[]time.Duration{short, time.Second}, flowcontrol.InitialSize / 8, flowcontrol.InitialSize},
 		"long":       {[]time.Duration{long, long, long, long, long}, 1, 10},
 	} {
 		if count := countAdmittedScripts(t, test.durations...); count < test.minExpected || count > test.maxExpected {
@@ -50,7 +57,7 @@ func TestScriptThatBecomesLongStallsNoPartition(t *testing.T) {
 		for range 100 {
 			driver.admission.measuredCosts.recordExecution(short.CostClass, costUnitDuration)
 		}
-		arrived := make([]submission, initialLimit)
+		arrived := make([]submission, flowcontrol.InitialSize)
 		for index := range arrived {
 			arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: short, done: func(operation.Reply) {}}
 			if index%period == 0 {
@@ -58,26 +65,13 @@ func TestScriptThatBecomesLongStallsNoPartition(t *testing.T) {
 			}
 		}
 		driver.admitOperations(arrived)
-		longCount := (len(arrived) - driver.admission.queue.waitingCount + period - 1) / period
+		longCount := (len(arrived) - driver.admission.Queue.GetLength() + period - 1) / period
 		if stall := time.Duration(longCount) * longScriptDuration; stall > operation.MinExecutionTime {
 			t.Errorf("if 1 of %d scripts is long, the admitted ones can take %v; expected at most %v", period, stall, operation.MinExecutionTime)
 		}
 		if reply, _ := driver.options.Machine.Read(order.NewInstant(1), compileOperation(t, "EXISTS", "a").Payload); string(reply) != ":0\r\n" {
 			t.Errorf("EXISTS replies %q before any execution; expected 0", reply)
 		}
-	}
-}
-
-func TestReserveIsChargedTheCostThatAStartAdds(t *testing.T) {
-	var a admission
-	a.inFlightCost, a.isBehind, a.reservedCost = baselineLimit, true, minLimit
-	arrived, startedCount := make([]submission, 100), 0
-	for index := range arrived {
-		arrived[index] = submission{session: operation.Session{Number: uint64(index)}, operation: command.Operation{Slot: uint16(index)}}
-	}
-	a.admitOperations(0, arrived, func(started *submission) { started.cost, startedCount = minLimit, startedCount+1 }, func(*submission) {})
-	if startedCount != 1 {
-		t.Errorf("%d operations that each cost the whole reserve start; expected 1", startedCount)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // eventMetrics are the Prometheus counters that follow a replica's own.
@@ -46,6 +47,7 @@ type Metrics struct {
 	Totals                        *telemetry.Totals
 	NoQuorum, Overloaded, Unknown prometheus.Counter
 	events                        []prometheus.Counter // by index in eventMetrics
+	shedOperations                [len(flowcontrol.CauseNames)]prometheus.Counter
 }
 
 // NewMetrics registers the counters of a node's partitions.
@@ -59,6 +61,12 @@ func NewMetrics(registerer prometheus.Registerer) Metrics {
 		NoQuorum:   refusals.WithLabelValues("noquorum"),
 		Overloaded: refusals.WithLabelValues("overloaded"),
 		Unknown:    refusals.WithLabelValues("unknown"),
+	}
+	shedOperations := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "onetrip_admission_refusals_total", Help: "Operations that this node's replicas refused for load before their start.",
+	}, []string{"cause"})
+	for cause, name := range flowcontrol.CauseNames {
+		metrics.shedOperations[cause] = shedOperations.WithLabelValues(name)
 	}
 	for _, event := range eventMetrics {
 		metrics.events = append(metrics.events, factory.NewCounter(prometheus.CounterOpts{Name: event.name, Help: event.help}))
@@ -76,7 +84,10 @@ type Gauges struct {
 	KnownLag time.Duration
 	// LinkDelay is that of Replica.GetLinkDelay.
 	LinkDelay time.Duration
-	KeyCount  int64
+	// These are the state of flow control. AdmissionWait is the longest of the last maintenanceInterval.
+	BacklogDelay, MajorityDelay, AdmissionWait time.Duration
+	WindowSize, InFlightCost                   int
+	KeyCount                                   int64
 	// IsStalled is the result of stallDetector.checkStall.
 	IsStalled bool
 }
@@ -170,6 +181,7 @@ func (p *Partition) publishMetrics() {
 	for index, event := range eventMetrics {
 		metrics.events[index].Add(float64(event.getCount(&status.Counters) - event.getCount(&o.counters)))
 	}
+	p.admission.countWrites(uint64(writeCount), status.Counters.Executions-o.counters.Executions)
 	o.counters = status.Counters
 	p.updateFloor(status.Configuration)
 	// A position at the start or end of an epoch has no meaningful timestamp.
@@ -180,6 +192,7 @@ func (p *Partition) publishMetrics() {
 		return max(0, p.now.Timestamp.Sub(timestamp))
 	}
 	stableAge, staleness := getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)
+	window := &p.admission.Window
 	o.gauges.Store(&Gauges{
 		Floor:      o.floor,
 		IsStalled:  o.stallDetector.checkStall(status, p.now.Monotonic),
@@ -188,6 +201,9 @@ func (p *Partition) publishMetrics() {
 		DurableLag: getAge(status.Durable.Timestamp),
 		LinkDelay:  p.replica.GetLinkDelay(),
 		KeyCount:   p.options.Machine.GetKeyCount(),
+
+		BacklogDelay: window.GetDelays().Own, MajorityDelay: window.GetDelays().Majority, AdmissionWait: p.admission.TakeLongestWait(),
+		WindowSize: window.GetSize(), InFlightCost: window.GetInFlightCost(),
 	})
 }
 

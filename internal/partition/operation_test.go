@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -34,6 +35,12 @@ func newUnstartedPartition(t *testing.T) *Partition {
 	}, checkpoint, nil)
 	testutil.RequireNoError(t, err)
 	return driver
+}
+
+func (p *Partition) fillWindow() (charged flowcontrol.Cost) {
+	charged = flowcontrol.Cost{Total: p.admission.Window.GetSize()}
+	p.admission.Window.Charge(charged)
+	return charged
 }
 
 // The router submits the same Keys again after a slot has moved, so the refund counters must go into a copy.
@@ -67,9 +74,8 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	slots := slotmap.Table{{Version: 1}}
 	write := compileOperation(t, "SET", "key", "value")
 	write.Claims = slots
-	driver.admission.inFlightCost = driver.admission.getLimit()
-	driver.admission.recordShedding(driver.now.Monotonic)
-	queueLength := driver.admission.getQueueLength(driver.now.Monotonic)
+	driver.fillWindow()
+	const queueLength = flowcontrol.MaxWaitingCount
 	var replies []string
 	for _, compiled := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slots, Attempt: 1}, nil)) {
 		driver.Submit(operation.Session{}, compiled, func(reply operation.Reply) { replies = append(replies, string(reply.Data)) })
@@ -80,8 +86,8 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	if expected := []string{string(operation.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}
-	if waitingCount, availableCost := driver.admission.queue.waitingCount, driver.admission.getAvailableCost(); waitingCount != queueLength || availableCost >= 0 {
-		t.Errorf("%d operations wait, and the available cost is %d; expected the other writes to wait, and the step to be charged", waitingCount, availableCost)
+	if waitingCount, cost := driver.admission.Queue.GetLength(), driver.admission.Window.GetInFlightCost(); waitingCount != queueLength || cost <= flowcontrol.InitialSize {
+		t.Errorf("%d operations wait, and the cost in flight is %d; expected the other writes to wait, and the step to be charged", waitingCount, cost)
 	}
 }
 
@@ -93,7 +99,7 @@ func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
 		read := compileOperation(t, "STALEGET", "key")
 		var reply string
 		driver.startOperations([]submission{{operation: read, done: func(received operation.Reply) { reply = string(received.Data) }}})
-		isRefused, isStarted := reply == string(operation.ReplyNoQuorum.Data), reply == "" && driver.admission.inFlightCost > 0
+		isRefused, isStarted := reply == string(operation.ReplyNoQuorum.Data), reply == "" && driver.admission.Window.GetInFlightCost() > 0
 		if isRefused == isServing || isStarted != isServing {
 			t.Errorf("with isServing %t, the reply is %q and isStarted is %t", isServing, reply, isStarted)
 		}
@@ -102,6 +108,7 @@ func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
 
 func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 	const lateArrival, stepGap = 900 * time.Millisecond, 10 * time.Millisecond
+	const firstCount = 9 // one more than a session starts in its turn
 	driver, write := newUnstartedPartition(t), compileOperation(t, "SET", "key", "value")
 	timeout, answeredCount := replica.NewLimits(time.Millisecond).RequestTimeout, 0
 	submitWrites := func(session uint64, count int) {
@@ -113,43 +120,44 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 		}
 		driver.startOperations(slices.Repeat([]submission{{session: operation.Session{Number: session}, operation: write, deadline: arrivalTime + timeout, done: done}}, count))
 	}
-	write.Claims, driver.admission.inFlightCost = slotmap.Table{{Version: 1}}, driver.admission.getLimit()
-	submitWrites(1, quantum+1)
+	write.Claims = slotmap.Table{{Version: 1}}
+	blockingCost := driver.fillWindow()
+	submitWrites(1, firstCount)
 	driver.now.Monotonic = lateArrival
 	submitWrites(2, 1)
-	driver.admission.inFlightCost = 0
+	driver.admission.Window.Release(blockingCost, false)
 	driver.startOperations(nil)
 	for ; driver.now.Monotonic < 2*timeout; driver.now.Monotonic += stepGap {
 		if driver.replica.Step(driver.now) != nil {
 			driver.replica.NotifySynced(driver.now, replica.LogOffset(driver.now.Monotonic))
 		}
 	}
-	if answeredCount != quantum+2 {
-		t.Errorf("%d writes were answered; expected %d", answeredCount, quantum+2)
+	if answeredCount != firstCount+1 {
+		t.Errorf("%d writes were answered; expected %d", answeredCount, firstCount+1)
 	}
 }
 
 func TestWriteIsRefusedOnceItIsTooLateToStart(t *testing.T) {
-	for _, inFlightCost := range []int{0, baselineLimit} {
+	for _, inFlightCost := range []int{0, flowcontrol.InitialSize} {
 		driver, write := newUnstartedPartition(t), compileOperation(t, "SET", "key", "value")
 		write.Claims, write.Deadline = slotmap.Table{{Version: 1}}, driver.start.Add(operation.MinExecutionTime)
-		driver.admission.inFlightCost = inFlightCost
+		driver.admission.Window.Charge(flowcontrol.Cost{Total: inFlightCost})
 		var reply string
 		driver.Submit(operation.Session{}, write, func(received operation.Reply) { reply = string(received.Data) })
 		driver.startOperations(driver.inbox.queued.submissions)
-		driver.now.Monotonic += expiryInterval
-		if driver.startOperations(nil); reply != string(operation.ReplyOverloaded.Data) || driver.admission.inFlightCost != inFlightCost {
-			t.Errorf("with a cost of %d in flight, the reply is %q and the cost is %d", inFlightCost, reply, driver.admission.inFlightCost)
+		driver.now.Monotonic += 20 * time.Millisecond
+		if driver.startOperations(nil); reply != string(operation.ReplyOverloaded.Data) || driver.admission.Window.GetInFlightCost() != inFlightCost {
+			t.Errorf("with a cost of %d in flight, the reply is %q and the cost is %d", inFlightCost, reply, driver.admission.Window.GetInFlightCost())
 		}
 	}
 }
 
 func TestStaleReadBypassesFullAdmissionQueue(t *testing.T) {
 	driver := newUnstartedPartition(t)
-	driver.admission.inFlightCost = driver.admission.getLimit()
+	driver.fillWindow()
 	read, isAnswered := compileOperation(t, "STALEGET", "key"), false
 	driver.startOperations([]submission{{operation: read, done: func(operation.Reply) { isAnswered = true }}})
-	if !isAnswered || driver.admission.queue.waitingCount != 0 {
-		t.Errorf("isAnswered is %t, and %d operations wait; expected true and none", isAnswered, driver.admission.queue.waitingCount)
+	if !isAnswered || driver.admission.Queue.GetLength() != 0 {
+		t.Errorf("isAnswered is %t, and %d operations wait; expected true and none", isAnswered, driver.admission.Queue.GetLength())
 	}
 }

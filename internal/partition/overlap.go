@@ -56,7 +56,7 @@ func (p *Partition) takeMachine(hasExecuted, hasCalls bool) {
 	o.dryRunner, o.machineInterval = p.options.Machine.GetStoreDryRunner(), p.interval
 	p.publishDryRunTime()
 	if o.isHoldingResults = hasExecuted; hasExecuted {
-		p.replica.NotifyExecuted(!hasCalls && len(o.waiting) == 0 && p.backgroundReads.queue.waitingCount == 0)
+		p.replica.NotifyExecuted(!hasCalls && len(o.waiting) == 0 && p.backgroundReads.queue.GetLength() == 0)
 	}
 }
 

@@ -25,9 +25,9 @@ func TestSaturatedReplicaReportsOverloadUnlessItsPeersAreSilent(t *testing.T) {
 		p := replicas[0]
 		message := replicas[1].replica.Step(replica.Clock{Monotonic: now}).Messages[0]
 		testutil.RequireNoError(t, p.replica.Receive(replica.Clock{Monotonic: now - test.silence}, 1, message))
+		p.start, p.now.Monotonic = time.Now().Add(-now), now-test.stepDuration
+		p.updateWindow(false, false)
 		p.now.Monotonic = now
-		p.admission.recordStep(now-test.stepDuration, now, false, 0)
-		p.admission.adjustLimit(false, p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 		var actual operation.Reply
 		p.startOperations([]submission{{operation: compileOperation(t, "SET", "key", "value"), done: func(reply operation.Reply) { actual = reply }}})
 		if actual.Outcome != test.expected.Outcome {

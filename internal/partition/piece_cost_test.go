@@ -37,7 +37,7 @@ func TestScriptAcrossPartitionsThatBecomesLongStallsNoPartition(t *testing.T) {
 	}
 	driver.admitOperations(arrived)
 	knownissue.ExpectIntermittentFailure(t, func() error {
-		admittedCount := len(arrived) - driver.admission.queue.waitingCount
+		admittedCount := len(arrived) - driver.admission.Queue.GetLength()
 		if stall := time.Duration(admittedCount) * longScriptDuration; stall > operation.MinExecutionTime {
 			return fmt.Errorf("the %d admitted pieces can take %v; expected at most %v", admittedCount, stall, operation.MinExecutionTime)
 		}

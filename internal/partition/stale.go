@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // backgroundReads holds the stale reads that wait, and the later operations of their sessions.
 type backgroundReads struct {
-	queue        fairQueue
+	queue        flowcontrol.FairQueue[submission]
 	runningCount atomic.Int32
 	// scanSemaphore lets one DBSIZE or KEYS at a time scan a snapshot.
 	scanSemaphore chan struct{}
@@ -35,15 +36,15 @@ func (p *Partition) isLargeRead(operation *command.Operation) bool {
 }
 
 func (p *Partition) queueStaleRead(submitted *submission) {
-	maxCount := maxWaitingCount
+	maxCount := flowcontrol.MaxWaitingCount
 	if len(submitted.operation.Payload) < minBackgroundReadBytes { // The end of a time slice can leave nearly the whole inbox.
 		maxCount = maxQueuedSubmissions
 	}
-	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted, maxCount) {
-		submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
-		queue.pushSubmission(submitted)
+	submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
+	if queue, request := &p.backgroundReads.queue, submitted.getRequest(); queue.HasCapacity(&request, maxCount) {
+		queue.Push(request, submitted)
 	} else {
-		p.shedOperation(submitted)
+		p.shedOperation(submitted, flowcontrol.CauseQueueFull)
 	}
 }
 
@@ -79,15 +80,18 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 
 // wouldOvertakeStaleRead reports whether the session of submitted has a queued stale read, or an operation behind one.
 func (p *Partition) wouldOvertakeStaleRead(submitted *submission) bool {
-	return p.backgroundReads.queue.hasSession(submitted.session)
+	return p.backgroundReads.queue.HasSession(flowcontrol.Session(submitted.session))
 }
 
 // startBackgroundReads starts queued stale reads, and appends to linearizable the operations that must run as such.
 func (p *Partition) startBackgroundReads(linearizable []submission) []submission {
 	reads := &p.backgroundReads
-	reads.queue.expireSubmissions(p.now.Monotonic, maxAdmissionWait, p.shedOperation)
-	for sliceStart := time.Now(); reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; {
-		reads.queue.serveNext(p.now.Monotonic, canStartAnySlot, func(next *submission) {
+	isExpired := func(request *flowcontrol.Request) bool { return request.IsExpired(p.now.Monotonic) }
+	reads.queue.RemoveOldest(isExpired, func(request *flowcontrol.Request, expired *submission) {
+		p.shedOperation(expired, request.GetExpiryCause(p.now.Monotonic))
+	})
+	for sliceStart := time.Now(); reads.queue.GetLength() > 0 && reads.runningCount.Load() < maxBackgroundReads; {
+		reads.queue.ServeNext(p.now.Monotonic, func(uint16) bool { return true }, func(_ *flowcontrol.Request, next *submission) {
 			if next.operation.Kind != command.KindStaleRead || !p.startStaleRead(next) {
 				linearizable = append(linearizable, *next)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
@@ -18,7 +19,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
 	for range 2 {
 		driver.startOperations([]submission{{operation: read, done: func(reply operation.Reply) { replies = append(replies, reply.Data) }}})
-		driver.now.Monotonic += maxAdmissionWait
+		driver.now.Monotonic += flowcontrol.MaxWait
 	}
 	if len(replies) != 0 {
 		t.Fatalf("with every reader busy, the replies are %q; expected none", replies)
@@ -33,7 +34,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 // drainStaleReadQueue runs the steps that the loop would run. Each starts at least one operation, and may end after that,
 // since staleReadSlice is real time.
 func (p *Partition) drainStaleReadQueue() {
-	for range p.backgroundReads.queue.waitingCount {
+	for range p.backgroundReads.queue.GetLength() {
 		p.startOperations(nil)
 	}
 }

@@ -130,9 +130,9 @@ func (c *Collector) collectWritePhases(s scrape, counts *telemetry.Counts) {
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
 func (c *Collector) collectReplicas(s scrape, v report.View) {
 	var epoch order.Epoch
-	var servingCount, coordinatedCount, haltedCount, requestCount, suspendedCount, retainedBytes int
+	var servingCount, coordinatedCount, haltedCount, requestCount, windowSize, inFlightCost, suspendedCount, retainedBytes int
 	var keyCount int64
-	var floor, lag, durableLag, refundLag, linkDelay time.Duration
+	var floor, lag, durableLag, refundLag, linkDelay, backlogDelay, majorityDelay, admissionWait time.Duration
 	siteCount := len(v.Cluster.Sites)
 	connected := knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
@@ -155,6 +155,9 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 		epoch, floor = max(epoch, status.Stable.Epoch), max(floor, gauges.Floor)
 		lag, durableLag = max(lag, gauges.KnownLag), max(durableLag, gauges.DurableLag)
 		linkDelay, refundLag = max(linkDelay, gauges.LinkDelay), max(refundLag, local.GetRefundLag())
+		backlogDelay, majorityDelay = max(backlogDelay, gauges.BacklogDelay), max(majorityDelay, gauges.MajorityDelay)
+		admissionWait = max(admissionWait, gauges.AdmissionWait)
+		windowSize, inFlightCost = windowSize+gauges.WindowSize, inFlightCost+gauges.InFlightCost
 		requestCount += status.RequestCount
 		suspendedCount += status.SuspendedCount
 		retainedBytes += status.RetainedBytes
@@ -166,6 +169,11 @@ func (c *Collector) collectReplicas(s scrape, v report.View) {
 	s.addGauge("onetrip_halted_partitions", "Replicas on this node that refuse service because replicas disagree.", float64(haltedCount))
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
+	s.addGauge("onetrip_backlog_delay_seconds", "Longest wait of a replica's ready work for this node's processors.", backlogDelay.Seconds())
+	s.addGauge("onetrip_majority_delay_seconds", "Highest backlog delay of the fastest majority of a partition's replicas.", majorityDelay.Seconds())
+	s.addGauge("onetrip_admission_wait_seconds", "Longest wait for admission of an operation that started in the last 100 ms.", admissionWait.Seconds())
+	s.addGauge("onetrip_window_units", "Sum of the replicas' limits on their clients' cost in flight.", float64(windowSize))
+	s.addGauge("onetrip_in_flight_units", "Cost of the operations that this node's replicas have started and not answered.", float64(inFlightCost))
 	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())
 	s.addGauge("onetrip_refund_lag_seconds", "Time since the earliest deadline whose refund is outstanding, in the partitions that this node sweeps.", refundLag.Seconds())
 	s.addGauge("onetrip_link_delay_seconds", "Greatest wait of proposals for the links to or from a replica's second slowest peer.", linkDelay.Seconds())

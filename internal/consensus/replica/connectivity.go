@@ -19,7 +19,7 @@ type connectivity struct {
 	hasLossyLink                bool              // from a site of heard; see retransmissionDetector
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 	lastConnectedAt             [knowledge.MaxSites]time.Duration
-	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState and isReturning
+	returnDeadlines             [knowledge.MaxSites]time.Duration // see isReturning
 }
 
 func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) connectivity {

@@ -36,37 +36,7 @@ func (r *Replica) updateReturnDeadline(previousLag time.Duration) {
 // maxInputDelay bounds the time for which a replica's own backlog explains a disconnection. The link may be cut instead.
 const maxInputDelay = 10 * time.Second
 
-// ReturnState describes the peers that are back after an absence, and are not voters yet. Saturated ones are often briefly silent.
-type ReturnState int
-
-// The values of ReturnState.
-const (
-	// ReturnNone means that there is no such peer.
-	ReturnNone ReturnState = iota
-	// ReturnPending means that there is one, and ReturnSaturated does not apply.
-	ReturnPending
-	// ReturnSaturated means that one is far behind, and limited by its processor, as half of the other voters are.
-	// The voter that serves its clients meanwhile is often overloaded alone.
-	ReturnSaturated
-)
-
-// GetReturnState omits the peers that wait for a snapshot.
-func (r *Replica) GetReturnState() (state ReturnState) {
-	for site := range (r.getOtherSites() &^ r.getOtherVoters()).All() {
-		switch h := &r.peers[site].header; {
-		case h.isBelowTruncationPosition || r.now.Monotonic >= r.links.returnDeadlines[site] || r.now.Monotonic-r.links.lastConnectedAt[site] > minReturnAbsence:
-		case h.isSaturated() && r.isFarBehind(h) && r.holdsForHalfOfVoters((*header).isOverloaded):
-			return ReturnSaturated
-		default:
-			state = ReturnPending
-		}
-	}
-	return state
-}
-
-func (h *header) isSaturated() bool { return h.stepDelay > MaxLinkDelay }
-
-func (h *header) isOverloaded() bool { return h.isSaturated() || h.slotRate > 0 }
+func (h *header) isSaturated() bool { return h.backlogDelay > MaxLinkDelay }
 
 // isReceivingBacklog reports whether the data of source is old because this replica, which is no voter, catches up.
 func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
@@ -126,7 +127,7 @@ func (c *core) advanceFlow(f *flow) {
 				case r.wasReturned() && c.isTooLateToStart(&r.task):
 					c.answerRequest(r, c.getReturnRefusal(r))
 				case !canUseLink(selected.link, f, &r.operation), c.hasWaitedTooLong(f):
-					selected.link.congestion.sheddingEnd = c.now + operation.SheddingDuration
+					selected.link.congestion.sheddingEnd = c.now + flowcontrol.SheddingDuration
 					c.answerRequest(r, operation.ReplyOverloaded)
 				default:
 					c.dispatchRequest(r)

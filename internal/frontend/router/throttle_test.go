@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // offerWrites offers countPerStep writes at node 0 in each step, and returns those that its throttle passed.
@@ -46,7 +47,7 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			if count := len(s.nodes[0].core.throttles); count != 0 {
 				t.Errorf("%d throttles remain 600 ms after the overload; expected 0", count)
 			}
-			const removalDelay = operation.SheddingDuration + tickInterval
+			const removalDelay = flowcontrol.SheddingDuration + tickInterval
 			if count := len(s.offerWrites(offeredPerStep, removalDelay)); count != offeredPerStep*int(removalDelay/simulatedStep) {
 				t.Errorf("only %d writes passed from 600 ms after the overload; expected all", count)
 			}
@@ -168,7 +169,7 @@ func TestRefusalAfterAStallThrottlesNoLaterBurst(t *testing.T) {
 	s.nodes[1].limitRate(0)
 	s.nodes[0].inbound[1].isStalled = true
 	write := s.submitWrite(1)
-	s.runFor(operation.SheddingDuration)
+	s.runFor(flowcontrol.SheddingDuration)
 	s.nodes[1].shouldRefuse, s.nodes[0].inbound[1].isStalled = nil, false
 	s.runFor(tickInterval)
 	if count := len(s.offerWrites(2000, simulatedStep)); count != 2000 {

@@ -129,7 +129,7 @@ func checkHotShow(t *testing.T, seed uint64, booking *workload.Workload, test ho
 }
 
 func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
-	const saturatedGoodput = 4830 // without the slotPacer
+	const saturatedGoodput = 4830 // with saturated processors
 	test := hotShowCase{connectionCount: 500, rate: 5000, maxMeanFloors: 1.2, maxP99Floors: 1.5, minGoodput: 0.9 * saturatedGoodput}
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		booking := keepFirstSites(newBookingLoad(t, hotShowDuration), 3)
@@ -140,7 +140,7 @@ func TestHotShowLeavesOtherShowsTheirCapacityAndLatency(t *testing.T) {
 }
 
 func TestHotShowAtSevenSitesDoesNotDelayOtherShows(t *testing.T) {
-	const saturatedGoodput = 4950 // without the slotPacer
+	const saturatedGoodput = 4950 // with saturated processors
 	test := hotShowCase{connectionCount: 200, rate: 2000, maxMeanFloors: 1.22, maxP99Floors: 1.6, minGoodput: 0.85 * saturatedGoodput}
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		testutil.RequireNoError(t, checkHotShow(t, seed, newBookingLoad(t, hotShowDuration), test))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/testing/bench"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // stallRandomly stalls m for stolenFraction of duration. The stalls and the times between them are exponentially distributed.
@@ -73,6 +74,6 @@ func TestStarvedReplicaOfThreeRefusesNoCommandElsewhere(t *testing.T) {
 			}
 			return nil
 		}})
-		knownissue.ExpectFailure(t, func() error { return result.checkNoErrors(starvedSite) })
+		testutil.RequireNoError(t, result.checkNoErrors(starvedSite))
 	})
 }

@@ -1,15 +1,15 @@
-package partition
+package flowcontrol
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,22 +21,18 @@ const (
 )
 
 type modelProposal struct {
-	origin       int
-	arrivalTimes []time.Duration
-	sendTime     time.Duration
-	voteTimes    []time.Duration
+	origin     int
+	operations []testOperation
+	sendTime   time.Duration
+	voteTimes  []time.Duration
 }
 
 type modelSite struct {
-	admission
-	stepEnd, nextStall                     time.Duration
-	offeredCount, receivedCount, doneCount int
-	firstRefusalTime                       time.Duration // zero before that refusal
-	// longestStartGap is the longest time in which no operation of the site's clients started, at any site.
-	lastStartTime, longestStartGap time.Duration
-	// forwarded has the operations that other sites have sent here since the last step. forwardedCount counts the site's own.
-	forwarded      []submission
-	forwardedCount int
+	*driver
+	stepEnd, nextStall       time.Duration
+	receivedCount, doneCount int
+	firstRefusalTime         time.Duration // zero before that refusal
+	answeredCount            int
 }
 
 // clusterModel has rates in operations a second at each site.
@@ -62,6 +58,10 @@ type clusterModel struct {
 
 func (m *clusterModel) runModel() {
 	m.random = rand.New(rand.NewPCG(1, 0))
+	for index := range m.sites {
+		m.sites[index].driver = newDriver()
+		m.sites[index].getMajorityDelay = m.getMajorityDelay
+	}
 	for now := time.Duration(0); int(now/time.Second) < len(m.latencies); now += time.Millisecond / 20 {
 		for index := range m.sites {
 			if now >= m.sites[index].stepEnd {
@@ -77,30 +77,25 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		end += time.Duration(m.random.ExpFloat64() * float64(m.meanStall))
 		site.nextStall = end + time.Duration(m.random.ExpFloat64()*float64(time.Second/4))
 	}
-	var arrived []submission
-	for compiled := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
-		arrived = append(arrived, submission{session: operation.Session{Origin: uint64(index), Number: uint64(site.offeredCount % 32)}, operation: compiled})
+	offeredCount := int(now.Seconds() * float64(m.offeredRate))
+	site.time = now
+	site.ServeQueue(now)
+	if site.admitOperations(offeredCount-site.arrivalCount, 32, modelCost); len(site.refused) > 0 {
+		site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now)
 	}
-	if next := &m.sites[(index+1)%modelSiteCount]; site.needsFallbackRoute {
-		site.forwardedCount += len(arrived)
-		next.forwarded, arrived = append(next.forwarded, arrived...), nil
-	}
-	arrived, site.forwarded = append(arrived, site.forwarded...), nil
-	site.admitOperations(now, arrived, func(s *submission) {
-		m.sites[s.session.Origin].lastStartTime = now
-		if m.omitsInitialWait && s.arrivalTime < cmp.Or(site.firstRefusalTime, now) {
-			m.highestOmittedWait = max(m.highestOmittedWait, now-s.arrivalTime)
-			s.arrivalTime = now
+	issued.operations, site.started, site.refused, site.causes = site.started, nil, site.refused[:0], site.causes[:0]
+	for index := range issued.operations {
+		if started := &issued.operations[index]; m.omitsInitialWait && started.ArrivalTime < cmp.Or(site.firstRefusalTime, now) {
+			m.highestOmittedWait, started.ArrivalTime = max(m.highestOmittedWait, now-started.ArrivalTime), now
 		}
-		issued.arrivalTimes = append(issued.arrivalTimes, s.arrivalTime)
-	}, func(*submission) { site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now) })
+	}
 	// Receiving and executing take equally long, and only the latter has a time slice.
 	capacity := m.capacity
 	if index > m.lastSlowSite {
 		capacity *= 1 + m.spareCapacity
 	}
 	getWork := func(p *modelProposal) time.Duration {
-		return time.Duration(len(p.arrivalTimes)) * time.Second / time.Duration(2*modelSiteCount*capacity)
+		return time.Duration(len(p.operations)) * time.Second / time.Duration(2*modelSiteCount*capacity)
 	}
 	received := m.proposals[site.receivedCount:site.receivedCount]
 	for ; site.receivedCount < len(m.proposals) && m.proposals[site.receivedCount].sendTime+modelOneWay <= now; site.receivedCount++ {
@@ -116,9 +111,11 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	for sliceEnd := end + 5*time.Millisecond; end < sliceEnd && isExecutable(); site.doneCount++ {
 		executed := m.proposals[site.doneCount]
 		if end += getWork(executed); executed.origin == index {
-			for _, arrivalTime := range executed.arrivalTimes {
-				site.finishRequest(modelCost)
-				m.latencies[arrivalTime/time.Second] = append(m.latencies[arrivalTime/time.Second], end-arrivalTime)
+			for _, answered := range executed.operations {
+				site.releaseOperation(answered, true)
+				site.answeredCount++
+				second := answered.ArrivalTime / time.Second
+				m.latencies[second] = append(m.latencies[second], end-answered.ArrivalTime)
 			}
 		}
 	}
@@ -126,24 +123,27 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		p.voteTimes = append(p.voteTimes, end)
 		slices.Sort(p.voteTimes)
 	}
-	if issued.sendTime = end; len(issued.arrivalTimes) > 0 {
+	if issued.sendTime = end; len(issued.operations) > 0 {
 		m.proposals = append(m.proposals, issued)
 	}
-	site.longestStartGap = max(site.longestStartGap, now-site.lastStartTime)
-	site.recordStep(now, end, isExecutable(), 0)
-	if site.doneCount < len(m.proposals) {
-		site.recordLag(end - m.proposals[site.doneCount].sendTime)
+	step := Step{End: end, HasFinishedCycle: !isExecutable(), IsIdle: !isExecutable(), HasLag: site.doneCount < len(m.proposals)}
+	if step.HasLag {
+		step.Lag = now - m.proposals[site.doneCount].sendTime
 	}
-	site.adjustLimit(site.isShedding(now), m.getHighestStepDelays, func() time.Duration { return min(max(m.slowLinksDuration-now, 0)*1000, 2*maxLinkDelay) })
+	if site.peerFeedback.Link = 0; now < m.slowLinksDuration {
+		site.peerFeedback.Link = 200 * time.Millisecond
+	}
+	site.finishStep(step)
 	site.stepEnd = max(end, now+time.Millisecond)
 }
 
-func (m *clusterModel) getHighestStepDelays(time.Duration) (highest, secondHighest time.Duration) {
+func (m *clusterModel) getMajorityDelay() time.Duration {
+	var delays [modelSiteCount]time.Duration
 	for index := range m.sites {
-		delay := m.sites[index].getStepDelay()
-		highest, secondHighest = max(highest, delay), max(secondHighest, min(highest, delay))
+		delays[index] = m.sites[index].meter.GetDelay()
 	}
-	return highest, secondHighest
+	slices.Sort(delays[:])
+	return delays[modelSiteCount/2]
 }
 
 // summarizeSeconds returns the share of the capacity that was answered from firstSecond on, and the 99th percentile of its latency.
@@ -180,11 +180,14 @@ func TestTwiceTheCapacityHasALowLatencyAfterItsOnset(t *testing.T) {
 	}
 }
 
-func TestRecoveryOfTheLimitDoesNotOvershootOneSlowSite(t *testing.T) {
-	m := clusterModel{offeredRate: 47_000, capacity: 8000, spareCapacity: 3, slowLinksDuration: 700 * time.Millisecond}
+// The slow sites have a quarter of the capacity of the others, whose load is 80% of theirs.
+func TestSlowMinorityDoesNotLimitTheOtherSites(t *testing.T) {
+	m := clusterModel{offeredRate: 12_800, capacity: 4000, spareCapacity: 3, lastSlowSite: 2}
 	m.runModel()
-	if usedShare, latency := m.summarizeSeconds(5); usedShare < 0.9 || latency > 350*time.Millisecond {
-		t.Errorf("%.2f of the capacity is used at a p99 of %v; expected 0.9 and 350 ms", usedShare, latency)
+	for index := m.lastSlowSite + 1; index < modelSiteCount; index++ {
+		if site := &m.sites[index]; site.firstRefusalTime != 0 || site.answeredCount < m.offeredRate*(len(m.latencies)-1) {
+			t.Errorf("site %d answers %d operations, and refuses its first at %v; expected all and none", index, site.answeredCount, site.firstRefusalTime)
+		}
 	}
 }
 
@@ -192,7 +195,7 @@ func TestGoodputUnderOverloadStaysAtTheCapacity(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for name, m := range map[string]*clusterModel{
 		"preemptions near the capacity": {offeredRate: 24_000, capacity: 25_000, meanStall: 12 * time.Millisecond},
-		"one slow site":                 {offeredRate: 47_000, capacity: 8000, spareCapacity: 3, slowLinksDuration: 700 * time.Millisecond},
+		"six times the capacity":        {offeredRate: 47_000, capacity: 8000, lastSlowSite: modelSiteCount, slowLinksDuration: 700 * time.Millisecond},
 	} {
 		m.runModel()
 		lowestCount := len(slices.MinFunc(m.latencies[4:11], func(a, b []time.Duration) int { return len(a) - len(b) }))
@@ -201,4 +204,22 @@ func TestGoodputUnderOverloadStaysAtTheCapacity(t *testing.T) {
 			t.Errorf("%s: %.2f of the capacity is used, and %.2f in the worst second; expected 0.92 and 0.85", name, usedShare, lowestShare)
 		}
 	}
+}
+
+func checkSuddenOverload(capacity int) error {
+	m := clusterModel{offeredRate: 32_000, capacity: capacity}
+	m.runModel()
+	if highest := slices.Max(m.latencies[0]); highest > operation.RequestTimeout {
+		return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, operation.RequestTimeout)
+	}
+	return nil
+}
+
+func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
+	testutil.RequireNoError(t, checkSuddenOverload(500))
+}
+
+// The replicas need longer than the timeout for the InitialSize of every site.
+func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
+	knownissue.ExpectFailure(t, func() error { return checkSuddenOverload(200) })
 }

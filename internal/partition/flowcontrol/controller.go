@@ -1,0 +1,171 @@
+package flowcontrol
+
+import (
+	"slices"
+	"time"
+)
+
+// Cause says why an operation is refused.
+type Cause uint8
+
+// The causes of a refusal.
+const (
+	// CauseQueueFull means that the queue has no capacity for the operation's slot and session.
+	CauseQueueFull Cause = iota
+	// CauseTimeout means that the operation has waited for MaxWait, or for standingWait when shedding began.
+	CauseTimeout
+	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
+	CauseDeadline
+	// CauseStoreBacklog means that the store does not keep up with the writes.
+	CauseStoreBacklog
+)
+
+// CauseNames has the name of each Cause in metrics.
+var CauseNames = [...]string{"queue_full", "timeout", "deadline", "store_backlog"}
+
+// Handler receives each operation of a Controller once.
+type Handler[T any] interface {
+	// StartOperation must charge the window, and returns the cost that it has charged.
+	StartOperation(operation *T) (cost int)
+	RefuseOperation(operation *T, cause Cause)
+}
+
+// Controller starts the operations that its window allows, each session's in order. It queues or refuses the others.
+type Controller[T any] struct {
+	Window Window
+	Queue  FairQueue[T]
+	// ExemptCost is the part of the cost in flight that does not count against the window.
+	ExemptCost int
+
+	handler  Handler[T]
+	demand   demandMonitor
+	shedding sheddingState
+	// arrivalTime is that of the last operation.
+	now, arrivalTime, sheddingEnd, nextExpiryTime time.Duration
+	// longestWait is that of the operations that have started since TakeLongestWait.
+	longestWait time.Duration
+}
+
+// NewController returns a controller with an empty queue.
+func NewController[T any](handler Handler[T]) Controller[T] {
+	return Controller[T]{Window: newWindow(), handler: handler}
+}
+
+// ServeQueue starts or refuses waiting operations. It precedes the calls of Admit at the time now.
+func (c *Controller[T]) ServeQueue(now time.Duration) {
+	switch inFlightCost := c.Window.inFlightCost; {
+	case !c.isShedding():
+	case c.Queue.waitingCount > 0 || 2*inFlightCost > c.Window.GetSize():
+		c.sheddingEnd = now + SheddingDuration
+	case inFlightCost == 0 && now-c.arrivalTime > idleTimeout && c.getDelay() < OverloadDelay:
+		c.sheddingEnd = 0
+	}
+	c.now = now
+	if c.Window.advanceRelease(now, regulations[c.shedding].releaseTime); now >= c.nextExpiryTime {
+		c.nextExpiryTime = now + expiryInterval
+		c.Queue.RemoveOldest(c.isExpired, c.refuseExpired)
+	}
+	for c.Queue.GetLength() > 0 && c.Window.hasCapacity(false, c.ExemptCost) {
+		if !c.Queue.ServeNext(now, c.canStart, c.startWaiting) {
+			return
+		}
+	}
+}
+
+// Admit starts, queues or refuses an operation that arrives. The queue takes a copy of it.
+func (c *Controller[T]) Admit(request Request, operation *T) {
+	switch c.arrivalTime = c.now; {
+	case c.wouldBeLate(&request):
+		c.refuseOperation(operation, CauseDeadline)
+	case c.canStart(request.Slot) && !c.Queue.HasSession(request.Session):
+		c.handler.StartOperation(operation)
+	case c.Queue.HasCapacity(&request, c.getQueueLimit()):
+		c.Queue.Push(request, operation)
+	default:
+		c.refuseOperation(operation, CauseQueueFull)
+	}
+}
+
+// Update adapts the window and the queue. It follows each interval of the DelayMeter.
+func (c *Controller[T]) Update(now time.Duration, feedback Feedback) {
+	isRising := c.demand.recordDemand(now, c.Queue.waitingCost, c.Window.inFlightCost)
+	if isRising && c.Window.IsCongested() && c.exceedsStandingWait() {
+		c.sheddingEnd = now + SheddingDuration
+	}
+	switch round := c.Queue.round; {
+	case !c.isShedding():
+		c.shedding = notShedding
+	case len(round) == 0 && c.shedding != notShedding:
+	case len(round) <= maxHotSlotCount && slices.ContainsFunc(round, func(s *slotQueue[T]) bool { return c.Window.isHot(s.slot) }):
+		c.shedding = sheddingHotSlots
+	default:
+		c.shedding = sheddingAllSlots
+	}
+	c.Window.update(now, feedback, c.shedding)
+}
+
+// IsSaturated reports whether the replica has more operations than it can start.
+func (c *Controller[T]) IsSaturated() bool {
+	return c.isShedding() || c.Window.IsCongested() && c.Queue.waitingCount > 0
+}
+
+// TakeLongestWait returns the longest wait of the operations that have started since its last call.
+func (c *Controller[T]) TakeLongestWait() (wait time.Duration) {
+	wait, c.longestWait = c.longestWait, 0
+	return wait
+}
+
+func (c *Controller[T]) canStart(slot uint16) bool {
+	return c.Window.hasCapacity(c.Window.isHot(slot), c.ExemptCost)
+}
+
+func (c *Controller[T]) startWaiting(request *Request, operation *T) {
+	if c.wouldBeLate(request) {
+		c.refuseOperation(operation, CauseDeadline)
+		return
+	}
+	c.longestWait = max(c.longestWait, c.now-request.ArrivalTime)
+	request.Cost = c.handler.StartOperation(operation)
+}
+
+// wouldBeLate counts the delay twice, since the work of a second can take longer than a second.
+func (c *Controller[T]) wouldBeLate(request *Request) bool {
+	return request.isLate(c.now + 2*c.getDelay())
+}
+
+func (c *Controller[T]) exceedsStandingWait() bool {
+	return float64(c.Queue.waitingCost) > c.Window.releaseRate*standingWait.Seconds()
+}
+
+// isExpired also selects what is left of the long queue once shedding has begun.
+func (c *Controller[T]) isExpired(request *Request) bool {
+	return request.IsExpired(c.now) ||
+		c.isShedding() && c.Window.IsCongested() && c.now-request.ArrivalTime > standingWait && c.Queue.waitingCount > 4*c.getQueueLimit()
+}
+
+func (c *Controller[T]) refuseExpired(request *Request, operation *T) {
+	c.refuseOperation(operation, request.GetExpiryCause(c.now))
+}
+
+func (c *Controller[T]) refuseOperation(operation *T, cause Cause) {
+	if cause != CauseDeadline {
+		c.sheddingEnd = c.now + SheddingDuration
+	}
+	c.handler.RefuseOperation(operation, cause)
+}
+
+// getDelay returns how long an operation that starts now will wait for processors.
+func (c *Controller[T]) getDelay() time.Duration {
+	return max(c.Window.feedback.Own, c.Window.feedback.Majority)
+}
+
+func (c *Controller[T]) isShedding() bool { return c.now < c.sheddingEnd }
+
+// getQueueLimit relates the short queue to the cost in flight, and so its wait to a round trip.
+func (c *Controller[T]) getQueueLimit() int {
+	if !c.isShedding() {
+		return regulations[notShedding].minQueueLength
+	}
+	minLength := regulations[max(c.shedding, sheddingAllSlots)].minQueueLength // shedding follows at the next update.
+	return max(min(c.Window.GetSize(), c.Window.inFlightCost)/shortQueueDivisor, minLength)
+}

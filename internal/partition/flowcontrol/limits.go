@@ -1,0 +1,101 @@
+// Package flowcontrol decides which of a replica's client operations start, wait or are refused. A DelayMeter measures the one
+// signal, a Window limits the cost in flight by it, and a Controller queues and refuses the excess. The package is pure, and
+// affects no safety rule. This file has all its limits, and journal/design/flow-control.md the measurements behind them.
+package flowcontrol
+
+import "time"
+
+// The signal.
+const (
+	// updateInterval is the period at which the signal and the window change.
+	updateInterval = 25 * time.Millisecond
+	// The signal is the lowest mean of filterLength intervals.
+	filterLength = 3
+	// OverloadDelay is a backlog delay at which replicas can miss each other's timeouts.
+	OverloadDelay = 50 * time.Millisecond
+	// linkTarget is the wait for a link above which the window shrinks.
+	linkTarget = 30 * time.Millisecond
+	// maxOwnDelay stops all starts. A write behind a longer backlog would often time out, with an unknown outcome.
+	maxOwnDelay = 600 * time.Millisecond
+	// maxRunQueueDelay bounds the part of client connections in the signal. Their wait alone must not stop all starts.
+	maxRunQueueDelay = maxOwnDelay / 2
+)
+
+// regulation says how a Controller follows the delays.
+type regulation struct {
+	targets Delays
+	// Each released unit shrinks the window by the excess over a target, divided by decreaseTime. That exceeds the time until the effect shows.
+	decreaseTime time.Duration
+	// releaseTime spreads the starts that a batch of replies allows. A burst would otherwise recur in each round trip.
+	releaseTime time.Duration
+	// minQueueLength is the lowest limit on the number of waiting operations.
+	minQueueLength int
+}
+
+// regulations has one for each sheddingState.
+var regulations = [...]regulation{
+	// A slow replica has the time to redirect its clients.
+	notShedding: {
+		targets:      Delays{Majority: 25 * time.Millisecond, Own: 100 * time.Millisecond, Link: linkTarget},
+		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
+	},
+	sheddingAllSlots: {
+		targets:      Delays{Majority: 15 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum,
+	},
+	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog.
+	sheddingHotSlots: {
+		targets:      Delays{Majority: 6 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum,
+	},
+}
+
+// The window. Its sizes are in units of Cost.
+const (
+	// InitialSize may start without evidence of capacity. minSize keeps a saturated partition committing.
+	InitialSize, minSize = 2048, 64
+	// maxDecrease is below 1, so that operations keep starting while the window shrinks.
+	maxDecrease = 0.75
+	// Without an excess, each executed unit adds minGain, probingGain times the relative distance from the last rate that had one,
+	// and up to recoveryGain as the congestion falls. It adds up to slowStartGain while there is neither congestion nor shedding.
+	minGain, probingGain, recoveryGain, maxProbingGain, slowStartGain = 0.02, 0.2, 0.08, 0.5, 5
+	// minWriteShare bounds the factor by which a site with few writes grows faster.
+	minWriteShare = 1.0 / 3
+	// Each interval adds excessWeight times its excess to the congestion, which counts from congestionThreshold on.
+	excessWeight, congestionThreshold, maxCongestion = 10, 500 * time.Millisecond, 2500 * time.Millisecond
+	// The size tends to at most idleHeadroom times the cost in flight, which covers a failover. It does so in idleDecayTime,
+	// so a recurring burst keeps its window. An excess of unusedSizeExcess removes all above congestedHeadroom times that cost.
+	idleHeadroom, idleDecayTime         = 5, 5 * time.Second
+	congestedHeadroom, unusedSizeExcess = 1.25, 100 * time.Millisecond
+	// rateTimeConstant is that of the mean rate of releases.
+	rateTimeConstant = 400 * time.Millisecond
+	// A slot is hot while its cost exceeds both the size over maxHotSlotCount and minHotCost.
+	maxHotSlotCount, minHotCost = 8, minSize / 2
+	// The other slots may exceed the size by overdraftFactor times itself, and at most by maxOverdraft.
+	overdraftFactor, maxOverdraft = 3, 512
+)
+
+// The queue.
+const (
+	// An operation is refused after MaxWait, or behind MaxWaitingCount others. Below that, a bulk load is only slowed down.
+	MaxWait, MaxWaitingCount = time.Second, 22 << 10
+	// expiryInterval is the period of the check of MaxWait, which visits every waiting session.
+	expiryInterval = 20 * time.Millisecond
+	// Clients that slow down have a bounded demand. Others raise it by minDemandGrowth in risingPeriodCount periods of demandPeriod.
+	minDemandGrowth, risingPeriodCount, demandPeriod = 1.05, 4, 250 * time.Millisecond
+	// standingWait is the longest wait that such clients keep.
+	standingWait = 150 * time.Millisecond
+	// The queue is then short: one operation for shortQueueDivisor units in flight.
+	shortQueueDivisor = 32
+	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
+	SheddingDuration, idleTimeout = 500 * time.Millisecond, 50 * time.Millisecond
+
+	// quantum is the cost that a slot, and a session within its slot, may start in one round.
+	quantum = 8
+	// An operation starts once its session has saved up its cost or maxRequiredDeficit, so the largest do not starve.
+	maxRequiredDeficit = 8 * quantum
+	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast MaxWait.
+	// After borrowingDelay, a session with at most maxBorrowerLength operations may therefore owe maxRequiredDeficit.
+	borrowingDelay    = MaxWait / 8
+	maxBorrowerLength = quantum / 2
+)

@@ -1,0 +1,153 @@
+package flowcontrol
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+)
+
+// Cost is what an operation holds of a Window, in units of about 10 µs of a replica's time.
+type Cost struct {
+	Slot  uint16
+	Total int
+	// Local is the part of Total that loads no link.
+	Local int
+}
+
+// Feedback is what a Window learns in each interval of the DelayMeter.
+type Feedback struct {
+	Delays
+	// RoundTrip is that to the nearest majority, or zero if it is unknown.
+	RoundTrip time.Duration
+	// WriteShare is this replica's rate of writes divided by the mean of all sites.
+	WriteShare float64
+}
+
+// Window limits the cost that a replica has started and that a majority has not executed. It reacts to queueing delays, and
+// not to latency, which also rises when a site fails. Its size changes with each released unit, and so at the pace of the replicas.
+//
+// Invariants:
+//  1. minSize <= size.
+//  2. 0 <= localCost <= inFlightCost, which is the sum of slotCosts. None of those is negative.
+type Window struct {
+	size                    float64
+	inFlightCost, localCost int
+	slotCosts               *[slotmap.SlotCount]int32
+	// releasingCost has been executed here, and is not available yet.
+	releasingCost float64
+	advanceTime   time.Duration
+
+	feedback Feedback
+	// gain is the change of size for each released unit.
+	gain float64
+	// congestion rises with each excess delay, and falls with time.
+	congestion time.Duration
+	// isLimitedByLinks is set if the last excess delay was that of the links.
+	isLimitedByLinks bool
+	// releaseRate is the mean cost released in a second, and capacity its value when an excess delay last began, or zero.
+	releaseRate, capacity float64
+
+	// These cover the time since updateTime.
+	peakCost, releasedCost int
+	updateTime             time.Duration
+}
+
+func newWindow() Window {
+	return Window{size: InitialSize, gain: slowStartGain, slotCosts: new([slotmap.SlotCount]int32)}
+}
+
+// GetSize returns the limit on the cost in flight.
+func (w *Window) GetSize() int { return int(w.size) }
+
+// GetInFlightCost returns the cost that has been charged and not released.
+func (w *Window) GetInFlightCost() int { return w.inFlightCost }
+
+// GetDelays returns those of the last update.
+func (w *Window) GetDelays() Delays { return w.feedback.Delays }
+
+// IsCongested reports whether the delays have lately exceeded their targets by more than a little.
+func (w *Window) IsCongested() bool { return w.congestion > congestionThreshold }
+
+// hasCapacity reports whether an operation on a hot slot, or on another, may start. exemptCost in flight does not count.
+func (w *Window) hasCapacity(isHot bool, exemptCost int) bool {
+	if w.isLimitedByLinks {
+		exemptCost += min(w.localCost, maxOverdraft)
+	} else if !isHot && w.capacity > 0 {
+		exemptCost += min(overdraftFactor*int(w.size), maxOverdraft)
+	}
+	return float64(w.inFlightCost-exemptCost)+w.releasingCost < w.size && w.feedback.Own <= maxOwnDelay
+}
+
+func (w *Window) isHot(slot uint16) bool {
+	return int(w.slotCosts[slot]) > max(int(w.size)/maxHotSlotCount, minHotCost)
+}
+
+// Charge adds the cost of an operation that starts, or a later increase of it.
+func (w *Window) Charge(cost Cost) {
+	w.inFlightCost, w.localCost = w.inFlightCost+cost.Total, w.localCost+cost.Local
+	w.slotCosts[cost.Slot] += int32(cost.Total)
+	w.peakCost = max(w.peakCost, w.inFlightCost)
+}
+
+// Release follows the answer to an operation. Only an execution is evidence of capacity.
+func (w *Window) Release(cost Cost, isExecuted bool) {
+	if w.Charge(Cost{cost.Slot, -cost.Total, -cost.Local}); w.slotCosts[cost.Slot] < 0 || w.localCost < 0 || w.inFlightCost < w.localCost {
+		panic(fmt.Sprintf("the release of %+v leaves a cost of %d in flight, with a local part of %d and %d on its slot",
+			cost, w.inFlightCost, w.localCost, w.slotCosts[cost.Slot]))
+	}
+	switch size := w.size + w.gain*float64(cost.Total); {
+	case w.gain < 0:
+		w.size = min(w.size, max(size, w.getLowestSize()))
+	case isExecuted:
+		w.size = max(w.size, min(size, idleHeadroom*float64(w.peakCost)))
+	}
+	if isExecuted {
+		w.releasingCost, w.releasedCost = w.releasingCost+float64(cost.Total), w.releasedCost+cost.Total
+	}
+}
+
+// getLowestSize is below the cost that the recent rate keeps in flight without a queue. An outdated delay thus idles no replica.
+func (w *Window) getLowestSize() float64 {
+	return max(w.releaseRate*w.feedback.RoundTrip.Seconds()-maxOverdraft, minSize)
+}
+
+// advanceRelease makes answered cost available once the majority has probably executed it too.
+func (w *Window) advanceRelease(now, releaseTime time.Duration) {
+	timeConstant := releaseTime + max(w.feedback.Majority-w.feedback.Own, 0)
+	w.releasingCost *= float64(timeConstant) / float64(timeConstant+now-w.advanceTime)
+	w.advanceTime = now
+}
+
+func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingState) {
+	w.releaseRate = (w.releaseRate*rateTimeConstant.Seconds() + float64(w.releasedCost)) / (rateTimeConstant + now - w.updateTime).Seconds()
+	elapsed, usedCost := min(now-w.updateTime, 2*updateInterval), float64(w.peakCost)+w.releasingCost // A pause shows nothing about the load.
+	w.feedback, w.updateTime, w.peakCost, w.releasedCost = feedback, now, w.inFlightCost, 0
+
+	targets := regulations[shedding].targets
+	processorExcess := max(feedback.Majority-targets.Majority, feedback.Own-targets.Own, 0)
+	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
+		if w.gain >= 0 {
+			w.capacity = w.releaseRate
+		}
+		w.gain = -min(float64(excess)/float64(regulations[shedding].decreaseTime), maxDecrease)
+		w.congestion, w.isLimitedByLinks = min(w.congestion+excessWeight*excess, maxCongestion), excess > processorExcess
+		w.reduceUnusedSize(max(congestedHeadroom*usedCost, w.getLowestSize()), float64(excess)/float64(unusedSizeExcess))
+		return
+	}
+	w.congestion = max(w.congestion-elapsed, 0)
+	w.reduceUnusedSize(max(idleHeadroom*usedCost, InitialSize), float64(elapsed)/float64(idleDecayTime))
+	// The growth is slowest at the rate of the last excess. A site below its share grows by as many units as the others.
+	distance := math.Abs(w.releaseRate-w.capacity) / max(w.capacity, 1)
+	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), 1)
+	if !w.IsCongested() && shedding == notShedding {
+		w.size, w.isLimitedByLinks = max(w.size, InitialSize), false
+		w.gain = max(w.gain, slowStartGain*(1-float64(max(feedback.Majority, feedback.Own))/float64(targets.Majority)))
+	}
+}
+
+// reduceUnusedSize removes fraction of the size above usableSize.
+func (w *Window) reduceUnusedSize(usableSize, fraction float64) {
+	w.size -= max(w.size-usableSize, 0) * min(fraction, 1)
+}
