@@ -12,7 +12,7 @@ type Cause uint8
 const (
 	// CauseQueueFull means that the queue has no capacity for the operation's slot and session.
 	CauseQueueFull Cause = iota
-	// CauseTimeout means that the operation has waited for MaxWait, or for standingWait when shedding began.
+	// CauseTimeout means that the operation has waited for MaxWait, or for standingWait while shedding.
 	CauseTimeout
 	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
 	CauseDeadline
@@ -137,10 +137,10 @@ func (c *Controller[T]) exceedsStandingWait() bool {
 	return float64(c.Queue.waitingCost) > c.Window.releaseRate*standingWait.Seconds()
 }
 
-// isExpired also selects what is left of the long queue once shedding has begun.
+// isExpired keeps MaxWait on slow links, where even the operations of light sessions wait for long.
 func (c *Controller[T]) isExpired(request *Request) bool {
-	return request.IsExpired(c.now) ||
-		c.isShedding() && c.Window.IsCongested() && c.now-request.ArrivalTime > standingWait && c.Queue.waitingCount > 4*c.getQueueLimit()
+	hasShortWait := c.isShedding() && c.Window.IsCongested() && (!c.Window.isLimitedByLinks || c.Queue.waitingCount > 4*c.getQueueLimit())
+	return request.IsExpired(c.now) || hasShortWait && c.now-request.ArrivalTime > standingWait
 }
 
 func (c *Controller[T]) refuseExpired(request *Request, operation *T) {

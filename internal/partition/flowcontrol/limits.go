@@ -59,8 +59,8 @@ const (
 	// Without an excess, each executed unit adds minGain, probingGain times the relative distance from the last rate that had one,
 	// and up to recoveryGain as the congestion falls. It adds up to slowStartGain while there is neither congestion nor shedding.
 	minGain, probingGain, recoveryGain, maxProbingGain, slowStartGain = 0.02, 0.2, 0.08, 0.5, 5
-	// minWriteShare bounds the factor by which a site with few writes grows faster.
-	minWriteShare = 1.0 / 3
+	// The growth is divided by Feedback.WriteShare, within these bounds.
+	minWriteShare, maxWriteShare = 1.0 / 3, 2
 	// Each interval adds excessWeight times its excess to the congestion, which counts from congestionThreshold on.
 	excessWeight, congestionThreshold, maxCongestion = 10, 500 * time.Millisecond, 2500 * time.Millisecond
 	// The size tends to at most idleHeadroom times the cost in flight, which covers a failover. It does so in idleDecayTime,
@@ -84,7 +84,7 @@ const (
 	// Clients that slow down have a bounded demand. Others raise it by minDemandGrowth in risingPeriodCount periods of demandPeriod.
 	minDemandGrowth, risingPeriodCount, demandPeriod = 1.05, 4, 250 * time.Millisecond
 	// standingWait is the longest wait that such clients keep.
-	standingWait = 150 * time.Millisecond
+	standingWait = 100 * time.Millisecond
 	// The queue is then short: one operation for shortQueueDivisor units in flight.
 	shortQueueDivisor = 32
 	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
@@ -94,8 +94,8 @@ const (
 	quantum = 8
 	// An operation starts once its session has saved up its cost or maxRequiredDeficit, so the largest do not starve.
 	maxRequiredDeficit = 8 * quantum
-	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast MaxWait.
+	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast standingWait.
 	// After borrowingDelay, a session with at most maxBorrowerLength operations may therefore owe maxRequiredDeficit.
-	borrowingDelay    = MaxWait / 8
+	borrowingDelay    = standingWait / 2
 	maxBorrowerLength = quantum / 2
 )

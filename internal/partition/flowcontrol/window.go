@@ -138,9 +138,9 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	}
 	w.congestion = max(w.congestion-elapsed, 0)
 	w.reduceUnusedSize(max(idleHeadroom*usedCost, InitialSize), float64(elapsed)/float64(idleDecayTime))
-	// The growth is slowest at the rate of the last excess. A site below its share grows by as many units as the others.
+	// The growth is slowest at the rate of the last excess. Each site grows by about as many units, which equalizes their shares.
 	distance := math.Abs(w.releaseRate-w.capacity) / max(w.capacity, 1)
-	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), 1)
+	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), maxWriteShare)
 	if !w.IsCongested() && shedding == notShedding {
 		w.size, w.isLimitedByLinks = max(w.size, InitialSize), false
 		w.gain = max(w.gain, slowStartGain*(1-float64(max(feedback.Majority, feedback.Own))/float64(targets.Majority)))

@@ -13,7 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const bulkLoadDuration = 6 * time.Second
@@ -37,32 +39,43 @@ func (c *Cluster) sendBulkLoad(ctx context.Context, site int) error {
 	return nil
 }
 
-// Three sites have no spare voter, so the slow replica cannot become a learner.
+// checkSlowSitesDuringBulkLoad sends a bulk load to each of the first two sites.
+func checkSlowSitesDuringBulkLoad(t *testing.T, seed uint64, siteCount int, slowSites ...int) (violations error) {
+	load := keepFirstSites(newBookingLoad(t, bulkLoadDuration), siteCount)
+	result := runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(ctx context.Context, c *Cluster) error {
+		c.ChangeLinks(func(from, to int) bool { return from != to }, func(link *simnet.Condition) { link.Delay = 20 * time.Millisecond })
+		c.applyAt(0, func(m *Machine) { m.SetSlowdown(6) }, slowSites...)
+		var group errgroup.Group
+		for site := range 2 {
+			group.Go(func() error { return c.sendBulkLoad(ctx, site) })
+		}
+		c.applyAt(bulkLoadDuration, func(m *Machine) { m.SetSlowdown(1) }, slowSites...)
+		return group.Wait()
+	}})
+	if counts := result.Overall.Errors; counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
+		violations = fmt.Errorf("the errors are %+v; expected only -OVERLOADED", counts)
+	}
+	// The slow sites have at least a third of the commands. The first seconds have the onset, in which they can be refused.
+	for _, entry := range result.Timeline[4:] {
+		if maxRefusalCount := (entry.WriteCount + entry.ReadCount) / 10; entry.FailureCount > entry.RefusalCount || entry.RefusalCount > maxRefusalCount {
+			violations = errors.Join(violations, fmt.Errorf("second %d has %d failed commands, and %d of them are refusals; expected only refusals, and at most %d",
+				entry.Second, entry.FailureCount, entry.RefusalCount, maxRefusalCount))
+		}
+	}
+	return errors.Join(violations, result.checkServiceFrom(3*time.Second))
+}
+
+// Three sites have no spare voter.
 func TestSlowestSiteCommitsDuringABulkLoadElsewhere(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		const slowSite = 2
-		load := keepFirstSites(newBookingLoad(t, bulkLoadDuration), 3)
-		result := runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(ctx context.Context, c *Cluster) error {
-			c.ChangeLinks(func(from, to int) bool { return from != to }, func(link *simnet.Condition) { link.Delay = 20 * time.Millisecond })
-			c.applyAt(0, func(m *Machine) { m.SetSlowdown(6) }, slowSite)
-			var group errgroup.Group
-			for site := range slowSite {
-				group.Go(func() error { return c.sendBulkLoad(ctx, site) })
-			}
-			c.applyAt(bulkLoadDuration, func(m *Machine) { m.SetSlowdown(1) }, slowSite)
-			return group.Wait()
-		}})
-		if counts := result.Overall.Errors; counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
-			t.Errorf("the errors are %+v; expected only -OVERLOADED", counts)
-		}
-		result.requireServiceFrom(3 * time.Second)
-		// The slow site has a third of the commands. The first seconds have the onset, in which they can be refused.
-		for _, entry := range result.Timeline[4:] {
-			if maxRefusalCount := (entry.WriteCount + entry.ReadCount) / 10; entry.FailureCount > entry.RefusalCount || entry.RefusalCount > maxRefusalCount {
-				t.Errorf("second %d has %d failed commands, and %d of them are refusals; expected only refusals, and at most %d",
-					entry.Second, entry.FailureCount, entry.RefusalCount, maxRefusalCount)
-			}
-		}
+		testutil.RequireNoError(t, checkSlowSitesDuringBulkLoad(t, seed, 3, 2))
+	})
+}
+
+func TestTwoSlowSitesCommitDuringABulkLoadElsewhere(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		violations := checkSlowSitesDuringBulkLoad(t, seed, 5, 3, 4)
+		knownissue.ExpectIntermittentFailure(t, func() error { return violations })
 	})
 }
 

@@ -38,3 +38,18 @@ func TestSaturatedLinksGiveOnlyOverloaded(t *testing.T) {
 		})
 	})
 }
+
+// The surge is about three times the capacity. Its first seconds, in which the initial windows drain, are the warm-up.
+func TestSustainedOverloadKeepsGoodputAndLatency(t *testing.T) {
+	const warmup, duration = 4 * time.Second, 6 * time.Second
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		load := addSurge(newBookingLoad(t, duration), 30, surgeStart, duration)
+		result := runScenario(t, Scenario{Seed: seed, Workload: load, Warmup: warmup, InjectFaults: func(_ context.Context, c *Cluster) error {
+			c.applyAt(0, func(m *Machine) { m.SetSlowdown(6) })
+			return nil
+		}})
+		result.requireOnlyOverloadErrors()
+		result.requireWriteRate(2000, warmup, duration)
+		result.requireLatency("all_writes", 2, 3.5)
+	})
+}
