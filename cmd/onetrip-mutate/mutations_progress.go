@@ -28,7 +28,7 @@ var progressMutations = []mutation{
 		"frontend/router.TestSessionFollowsItsTransactionOnlyWhileThatNeedsAnotherSite"},
 	{"progress: admission has no limit", "hasCapacity",
 		"+w.releasingCost < w.size &&", "+w.releasingCost < w.size+1e9 &&",
-		"flowcontrol.TestOverloadUsesTheCapacityAndCausesNoTimeout"},
+		"partition/flowcontrol.TestOverloadUsesTheCapacityAndCausesNoTimeout"},
 	{"progress: a lookup ends with its dial", "startLookup",
 		"addresses, err := c.lookUpHost(context.Background(), host)", "ctx, cancel := context.WithTimeout(context.Background(), connectTimeout); defer cancel(); addresses, err := c.lookUpHost(ctx, host)",
 		"network/transport.TestDialUsesLatestAvailableLookup"},

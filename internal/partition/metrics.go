@@ -181,7 +181,7 @@ func (p *Partition) publishMetrics() {
 	for index, event := range eventMetrics {
 		metrics.events[index].Add(float64(event.getCount(&status.Counters) - event.getCount(&o.counters)))
 	}
-	p.admission.countWrites(uint64(writeCount), status.Counters.Executions-o.counters.Executions)
+	p.admission.countWrites(writeCount, status.Counters.Executions-o.counters.Executions)
 	o.counters = status.Counters
 	p.updateFloor(status.Configuration)
 	// A position at the start or end of an epoch has no meaningful timestamp.

@@ -137,9 +137,11 @@ func (c *Controller[T]) exceedsStandingWait() bool {
 	return float64(c.Queue.waitingCost) > c.Window.releaseRate*standingWait.Seconds()
 }
 
-// isExpired keeps MaxWait on slow links, where even the operations of light sessions wait for long.
+// isExpired keeps MaxWait for hot slots and on slow links, where light sessions wait for long too. It then only removes
+// what is left of the long queue.
 func (c *Controller[T]) isExpired(request *Request) bool {
-	hasShortWait := c.isShedding() && c.Window.IsCongested() && (!c.Window.isLimitedByLinks || c.Queue.waitingCount > 4*c.getQueueLimit())
+	isLimitedByProcessors := c.shedding == sheddingAllSlots && !c.Window.isLimitedByLinks
+	hasShortWait := c.isShedding() && c.Window.IsCongested() && (isLimitedByProcessors || c.Queue.waitingCount > 4*c.getQueueLimit())
 	return request.IsExpired(c.now) || hasShortWait && c.now-request.ArrivalTime > standingWait
 }
 

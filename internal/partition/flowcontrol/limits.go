@@ -77,8 +77,10 @@ const (
 
 // The queue.
 const (
-	// An operation is refused after MaxWait, or behind MaxWaitingCount others. Below that, a bulk load is only slowed down.
-	MaxWait, MaxWaitingCount = time.Second, 22 << 10
+	// MaxWait is the wait after which an operation is refused. Below that, a bulk load is only slowed down.
+	MaxWait = time.Second
+	// MaxWaitingCount is the length of the queue at which an operation is refused.
+	MaxWaitingCount = 22 << 10
 	// expiryInterval is the period of the check of MaxWait, which visits every waiting session.
 	expiryInterval = 20 * time.Millisecond
 	// Clients that slow down have a bounded demand. Others raise it by minDemandGrowth in risingPeriodCount periods of demandPeriod.
