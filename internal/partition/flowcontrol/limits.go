@@ -43,9 +43,10 @@ var regulations = [...]regulation{
 		targets:      Delays{Majority: 15 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum,
 	},
-	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog.
+	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog. The majority's target
+	// is divided by the cube root of the number of sites: more sites send smaller batches, and a write waits for more replicas.
 	sheddingHotSlots: {
-		targets:      Delays{Majority: 6 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 11600 * time.Microsecond, Own: 40 * time.Millisecond, Link: linkTarget},
 		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum,
 	},
 }

@@ -23,6 +23,7 @@ type Feedback struct {
 	RoundTrip time.Duration
 	// WriteShare is this replica's rate of writes divided by the mean of all sites.
 	WriteShare float64
+	SiteCount  int
 }
 
 // Window limits the cost that a replica has started and that a majority has not executed. It reacts to queueing delays, and
@@ -126,6 +127,9 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	w.feedback, w.updateTime, w.peakCost, w.releasedCost = feedback, now, w.inFlightCost, 0
 
 	targets := regulations[shedding].targets
+	if shedding == sheddingHotSlots {
+		targets.Majority = time.Duration(float64(targets.Majority) / math.Cbrt(float64(feedback.SiteCount)))
+	}
 	processorExcess := max(feedback.Majority-targets.Majority, feedback.Own-targets.Own, 0)
 	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
 		if w.gain >= 0 {
@@ -141,6 +145,7 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	// The growth is slowest at the rate of the last excess. Each site grows by about as many units, which equalizes their shares.
 	distance := math.Abs(w.releaseRate-w.capacity) / max(w.capacity, 1)
 	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), maxWriteShare)
+	w.gain *= 1 - float64(feedback.Majority)/float64(targets.Majority)
 	if !w.IsCongested() && shedding == notShedding {
 		w.size, w.isLimitedByLinks = max(w.size, InitialSize), false
 		w.gain = max(w.gain, slowStartGain*(1-float64(max(feedback.Majority, feedback.Own))/float64(targets.Majority)))
