@@ -40,8 +40,6 @@ func (p *Partition) checkHealthConditions() bool {
 		cause = "it has no upper bound of the time; its wall clock may keep stepping"
 	case now-state.storeCapacityTime >= storeBacklogTimeout:
 		cause = "its store does not keep up with the writes"
-	case p.fallbackRoute.isNeeded:
-		cause = "it executes the other sites' writes too slowly to admit its own"
 	case p.replica.IsClockAhead():
 		cause = "its protocol clock is far ahead"
 	}

@@ -2,15 +2,20 @@ package partition
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
 // IsServing reports whether the replica takes writes.
-func (p *Partition) IsServing() bool {
-	return p.isServing.Load() && !p.isDraining.Load() && !p.IsBlocked() && !p.isStalled()
-}
+func (p *Partition) IsServing() bool { return p.isServing.Load() && p.isRunning() }
+
+// IsRedirecting reports whether the replica could take writes, but they are faster through another site.
+func (p *Partition) IsRedirecting() bool { return p.isRedirecting.Load() && p.isRunning() }
+
+func (p *Partition) isRunning() bool { return !p.isDraining.Load() && !p.IsBlocked() && !p.isStalled() }
 
 func (p *Partition) reportSilentSites() {
 	heard := p.replica.GetHeardSites()
@@ -25,11 +30,16 @@ func (p *Partition) reportSilentSites() {
 func (p *Partition) publishServing() {
 	if isLearner := p.replica.IsLearner(); isLearner != p.isLearner {
 		p.isLearner = isLearner
-		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isLearner)
+		p.options.Logger.Warn("a replica stands by while its links are far slower than its peers', or its clock is ahead", "is_standing_by", isLearner)
 	}
 	isUnhealthy := p.checkHealthConditions()
-	p.isServing.Store((p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy)
-	p.replica.SetReturningRequests(!p.isServing.Load())
+	canServe := (p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy
+	isRedirecting := canServe && p.replica.IsRedirecting()
+	if p.isRedirecting.Swap(isRedirecting) != isRedirecting {
+		p.options.Logger.Warn("a voter redirects its clients while its processor or disk is far slower than its peers'", "is_redirecting", isRedirecting)
+	}
+	p.isServing.Store(canServe && !isRedirecting)
+	p.replica.SetReturningRequests(!canServe)
 }
 
 // publishCoordination makes a new coordinator sweep at once, since refunds became overdue while its predecessor was replaced.
@@ -80,4 +90,19 @@ func (p *Partition) publishStatus() {
 	if cause := p.DescribeRefusal(&status); cause != p.DescribeRefusal(previous) && cause != "" {
 		p.options.Logger.Error("the replica refuses service", "cause", cause)
 	}
+}
+
+// maxUncongestedDelay is the longest that a client connection waits for a thread on a node with spare capacity.
+const maxUncongestedDelay = 10 * time.Millisecond
+
+// updatePriority lets congested client connections, whose commands go to another site, run before a slow replica for which
+// nothing waits. Its backlog would otherwise take nearly all of a starved processor. See journal/design/stolen-time.md.
+func (p *Partition) updatePriority() {
+	isDeprioritized := p.isRedirecting.Load() && p.admission.Window.GetInFlightCost() == 0
+	if isDeprioritized {
+		queueDelay, inputDelay := fiber.GetQueueDelay()
+		isDeprioritized = max(queueDelay, inputDelay) > maxUncongestedDelay
+	}
+	p.loop.SetDeprioritized(isDeprioritized)
+	p.executor.fiber.SetDeprioritized(isDeprioritized)
 }

@@ -62,13 +62,13 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 	}
 }
 
-// countLearners returns the number of times that n has logged the start of a learner period.
+// countLearners returns the number of times that n has logged the start of a learner period or a redirection.
 func (r *run) countLearners(n *node) int {
 	content, err := os.ReadFile(localcluster.GetLogPath(r.cluster.GetDataDirectory(), n.Name))
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	return bytes.Count(content, []byte("is_standing_by=true"))
+	return bytes.Count(content, []byte("is_standing_by=true")) + bytes.Count(content, []byte("is_redirecting=true"))
 }
 
 // runBurstSession pipelines cheap appends, reads and malformed writes on a new list in each generation.

@@ -32,6 +32,8 @@ func (r *Reporter) describeReplica(v View, id placement.PartitionID) (health.Rep
 	switch {
 	case v.IsDraining:
 		described.UnusableReason = "is stopping"
+	case local.IsRedirecting():
+		described.UnusableReason = "is slow, and redirects its clients"
 	case !isServing && !isBlocked:
 		described.UnusableReason = health.ReasonNotVoting
 	case r.IsBehind(status):

@@ -16,18 +16,18 @@ type flusher struct {
 	now time.Duration
 }
 
-func (f *flusher) runFor(duration time.Duration, hasBacklog bool) {
+func (f *flusher) runFor(duration time.Duration) {
 	for end := f.now + duration; f.now < end; f.now += flushInterval {
-		f.RecordFlush(f.now, f.now+flushInterval, time.Hour, hasBacklog)
+		f.RecordFlush(f.now, f.now+flushInterval, time.Hour)
 	}
 }
 
 func runStutter(pause, period time.Duration, pauseCount int) *flusher {
 	f := &flusher{now: time.Hour}
-	f.runFor(time.Second, false)
+	f.runFor(time.Second)
 	for range pauseCount {
 		f.now += pause
-		f.runFor(period-pause, false)
+		f.runFor(period - pause)
 	}
 	return f
 }
@@ -50,17 +50,16 @@ func TestStallMeterReportsRecurringStalls(t *testing.T) {
 		if stalls := f.GetStalls(); stalls.Tail != test.expectedTail || stalls.Longest != test.expectedLongest {
 			t.Errorf("%s: got %+v, expected the tail %v and the longest stall %v", name, stalls, test.expectedTail, test.expectedLongest)
 		}
-		if f.runFor((longHorizon+1)*Window, false); f.GetStalls() != (Stalls{}) {
+		if f.runFor((longHorizon + 1) * Window); f.GetStalls() != (Stalls{}) {
 			t.Errorf("%s: got %+v after the long horizon, expected no stalls", name, f.GetStalls())
 		}
 	}
 }
 
-func TestBacklogCountsOnlyInMean(t *testing.T) {
-	f := runStutter(0, time.Second, 1)
-	f.runFor(time.Second, true)
-	if stalls := f.GetStalls(); stalls != (Stalls{Mean: Window / 2}) {
-		t.Errorf("got %+v, expected only a mean of %v", stalls, Window/2)
+func TestMeanIsTheWaitAtARandomInstant(t *testing.T) {
+	const pause, period = 50 * millisecond, Window / 5
+	if mean, expected := runStutter(pause, period, 20).GetStalls().Mean, pause/4; (mean - expected).Abs() > expected/4 {
+		t.Errorf("the mean is %v, expected about %v", mean, expected)
 	}
 }
 

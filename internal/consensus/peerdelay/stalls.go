@@ -17,7 +17,7 @@ const (
 // Stalls describes how long a message that falls due at a random instant waits for its replica's next flush.
 // A single stall predicts nothing, so Tail and Longest count the longest one as equal to the second longest.
 type Stalls struct {
-	// Mean is that of the last window. Unlike the other fields, it counts a backlog of work as a stall.
+	// Mean is the lower of those of the last two windows.
 	Mean time.Duration
 	// Tail is the 99.5th percentile, which is at most Longest.
 	Tail, Longest time.Duration
@@ -26,16 +26,15 @@ type Stalls struct {
 // StallMeter measures a replica's own stalls. Its zero value is ready for use.
 //
 // Invariants:
-//  1. windowStart <= flushedAt <= flushDeadline, and backlogDeadline <= flushDeadline.
+//  1. windowStart <= flushedAt <= flushDeadline.
 //  2. 0 <= stalls.Tail <= stalls.Longest.
 type StallMeter struct {
 	hasFlushed               bool
 	flushedAt, flushDeadline time.Duration
-	// backlogDeadline is the flushDeadline of the last flush without a backlog.
-	backlogDeadline time.Duration
 
 	windowStart  time.Duration
 	waitIntegral float64 // in square seconds
+	previousMean time.Duration
 	// longestStalls has the longest stall that ended in each window, newest first.
 	longestStalls [longHorizon]time.Duration
 
@@ -44,21 +43,18 @@ type StallMeter struct {
 
 // RecordFlush records a flush at the monotonic time now, after which the next one is due by nextDeadline.
 // A stall above maxStall is an outage, which no timeout allows for, so Tail and Longest exclude it.
-// hasBacklog states that the replica has work left over. It reports whether a window has ended, which updates the results.
-func (m *StallMeter) RecordFlush(now, nextDeadline, maxStall time.Duration, hasBacklog bool) (hasWindowEnded bool) {
+// It reports whether a window has ended, which updates the results.
+func (m *StallMeter) RecordFlush(now, nextDeadline, maxStall time.Duration) (hasWindowEnded bool) {
 	if !m.hasFlushed {
-		*m = StallMeter{hasFlushed: true, flushedAt: now, flushDeadline: now, backlogDeadline: now, windowStart: now}
+		*m = StallMeter{hasFlushed: true, flushedAt: now, flushDeadline: now, windowStart: now}
 	}
 	assertOrdered(m.flushedAt, now)
 	if overdue := now - m.flushDeadline; overdue <= maxStall {
 		m.longestStalls[0] = max(m.longestStalls[0], overdue)
 	}
-	stall, counted := max(now-m.backlogDeadline, 0), max(m.flushedAt-m.backlogDeadline, 0)
-	m.waitIntegral += (stall - counted).Seconds() * (stall + counted).Seconds() / 2
+	stall := max(now-m.flushDeadline, 0).Seconds()
+	m.waitIntegral += stall * stall / 2
 	m.flushedAt, m.flushDeadline = now, max(nextDeadline, now)
-	if !hasBacklog {
-		m.backlogDeadline = m.flushDeadline
-	}
 	if now-m.windowStart < Window {
 		return false
 	}
@@ -73,7 +69,8 @@ func (m *StallMeter) finishWindow(elapsed time.Duration) {
 	sorted := m.longestStalls
 	shortTail, _ := computeTail(sorted[:shortHorizon])
 	longTail, longest := computeTail(sorted[:])
-	m.stalls = Stalls{Mean: time.Duration(m.waitIntegral / elapsed.Seconds() * float64(time.Second)), Tail: max(shortTail, longTail), Longest: longest}
+	mean := time.Duration(m.waitIntegral / elapsed.Seconds() * float64(time.Second))
+	m.stalls, m.previousMean = Stalls{Mean: min(mean, m.previousMean), Tail: max(shortTail, longTail), Longest: longest}, mean
 	if m.stalls.Tail < 0 || m.stalls.Tail > longest {
 		panic(fmt.Sprintf("stall tail %v is outside 0 to the longest stall %v", m.stalls.Tail, longest))
 	}

@@ -19,7 +19,6 @@ type connectivity struct {
 	hasLossyLink                bool              // from a site of heard; see retransmissionDetector
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 	lastConnectedAt             [knowledge.MaxSites]time.Duration
-	returnDeadlines             [knowledge.MaxSites]time.Duration // see isReturning
 }
 
 func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) connectivity {
@@ -32,9 +31,6 @@ func (c *connectivity) setSites(heard, connected knowledge.SiteSet, now time.Dur
 		failInvariant("connected sites %b must include site %d, and be among the heard sites %b", connected, c.site, heard)
 	}
 	for site := range connected.All() {
-		if !c.connected.Has(site) {
-			c.recordAbsence(site, now-c.lastConnectedAt[site], now)
-		}
 		c.lastConnectedAt[site] = now
 	}
 	isChanged = heard != c.heard || connected != c.connected

@@ -87,7 +87,7 @@ func (r *Replica) getQuorumDelay(site knowledge.Site) time.Duration {
 }
 
 // selectCoordinator returns the coordinator of a successor with the sites live: the first of them, in the order of
-// succession, that is not far slower than the fastest. A live coordinator is judged only by its own report
+// succession, that serves and is not far slower than the fastest. A live coordinator is judged only by its own report
 // on its epoch, so replicas with different links do not replace each other's choice. See journal/design/coordinator.md.
 func (r *Replica) selectCoordinator(live knowledge.SiteSet) knowledge.Site {
 	configuration := r.epochs.getLatest().configuration
@@ -98,6 +98,9 @@ func (r *Replica) selectCoordinator(live knowledge.SiteSet) knowledge.Site {
 	}
 	if current == r.site && r.reconfiguration.resignedEpoch == configuration.Epoch {
 		live = live.Without(current)
+	}
+	if serving := live &^ r.getRedirectingSites(); serving != 0 { // A sweep reads the executed rows.
+		live = serving
 	}
 	lowest := infiniteDelay
 	for site := range live.All() {

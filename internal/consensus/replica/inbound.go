@@ -62,3 +62,26 @@ func (r *Replica) findBackloggedLeavers() (sites knowledge.SiteSet) {
 	}
 	return sites
 }
+
+// maxInputDelay bounds the time for which a replica's own backlog explains a disconnection. The link may be cut instead.
+const maxInputDelay = 10 * time.Second
+
+// isReceivingBacklog reports whether the data of source is old because this replica, which is no voter, catches up.
+func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {
+	return r.peers[source].header.sendDelay > 0 && !r.isLatestVoter()
+}
+
+// isDelayingInput reports whether the running source may look late only because this replica catches up on a busy
+// processor. Relayed copies of the backlog would multiply its work.
+func (r *Replica) isDelayingInput(source knowledge.Site) bool {
+	own := &r.peers[r.site].header
+	if !own.isBusy && own.backlogDelay <= MaxLinkDelay || r.isLatestVoter() || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
+		return false
+	}
+	for site := range r.links.getConnectedPeers().All() {
+		if r.peers[site].header.connected.Has(source) {
+			return true
+		}
+	}
+	return false
+}

@@ -8,14 +8,11 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/peerdelay"
 )
 
-// Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
-// sites. One that keeps stalling far more than its peers becomes a learner: it leaves the live sites as a draining
-// one does, and its clients use another site. So does one whose links in one direction do not carry the load, or that
-// stays a window behind the other voters. See journal/design/slow-replica.md.
+// A replica whose links do not carry the load, or whose clock is ahead, cannot vote in time. It becomes a learner: it leaves
+// the live sites as a draining one does, and its clients use another site. See journal/design/slow-links.md.
 const (
-	// A window is slow if the stall delay exceeds minSlowDelay, about what being a learner costs the mean write,
-	// and slowFactor times the median of the voters. slowWindowCount of them in a row start a learner period, and as many others end it.
-	minSlowDelay    = 12 * time.Millisecond
+	// A window is slow if a delay exceeds its threshold and slowFactor times that of the other voters. slowWindowCount of
+	// them in a row start a learner period, and as many others end it.
 	slowFactor      = 3
 	slowWindowCount = 4
 	// A window is also slow if the clock is more than maxClockLead ahead of most peers'. See journal/reviews/liveness-findings.md.
@@ -26,18 +23,16 @@ const (
 	learnerBackoff     = 4
 )
 
-// learner decides when a slow replica leaves the live sites, and when it returns. None of it affects safety.
+// learner decides when such a replica leaves the live sites, and when it returns. None of it affects safety.
 type learner struct {
-	lag lagMeter
 	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isActive.
 	transitionWindowCount int
 	neededWindowCount     int // in a row
 	isActive              bool
-	isReturningRequests   bool // see SetReturningRequests
 	changedAt, duration   time.Duration
 }
 
-// IsLearner reports whether the replica is too slow to vote, so that new requests should go elsewhere.
+// IsLearner reports whether the replica's links or clock keep it from voting, so that new requests should go elsewhere.
 func (r *Replica) IsLearner() bool { return r.learner.isActive }
 
 // IsClockAhead reports whether most peers receive this replica's messages over maxClockLead before their send time. Its
@@ -108,51 +103,28 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
-	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
-	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
-	// A backlog explains the queues of its links, and the stalls of a replica that gains on it or waits for a snapshot.
-	// A starved replica often loses its vote within the first window, and then falls further behind. So does a returning one
-	// under overload, until its peers' reserve takes effect. As a learner it would leave that reserve to its node's clients.
-	if r.isCatchingUp() && r.learner.lag.aheadSites != 0 {
-		return isStalling && !r.isReturning() && !r.learner.lag.isGaining && !r.isBelowTruncationPosition(), false
+	if r.isCatchingUp() && r.progress.currentWindowCount == 0 { // A backlog explains the queues of its links.
+		return false, false
 	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
-	// A replica that is no voter is expected to lag, and does not return before it has caught up.
-	isLagging := r.isVoter(latest) && (r.learner.lag.aheadSites&voters).Count() >= r.getMajority()
+	// A single origin or a relay can be too slow while most links have no queue. A processor's backlog is no such evidence.
+	lacksData := r.isVoter(latest) && (r.findSitesAhead()&voters).Count() >= r.getMajority() && r.peers[r.site].header.backlogDelay <= MaxLinkDelay
 	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
 	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&
 		slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
-	return isStalling || isInboundSlow || isClockAhead || (isOutboundSlow || isLagging) && !r.hasLateDelegate(latest, voters), false
+	lacksMemory := r.IsRedirecting() && r.hasExecutionBacklog(r.getMaxVoterBacklog())
+	return lacksMemory || r.isStallingScheme(latest) || isInboundSlow || isClockAhead || (isOutboundSlow || lacksData) && !r.hasLateDelegate(latest, voters), false
 }
 
 // isCatchingUp reports whether the replica is no voter for a reason other than its speed. It is then expected to have a backlog.
 func (r *Replica) isCatchingUp() bool { return !r.learner.isActive && !r.isLatestVoter() }
 
-// hasBacklogAlone reports whether the replica has work left while most voters have spare capacity. Near saturation, a slightly
-// busier replica has far longer backlogs than the others, and its clients would overload the next site in turn.
-func (r *Replica) hasBacklogAlone() bool {
-	if !r.IsPaused() || !r.cadence.isActive(r.now) || r.isCatchingUp() {
-		return false
-	}
-	return r.learner.isActive || !r.hasBusyVoters()
-}
-
-func (r *Replica) hasBusyVoters() bool {
-	return r.holdsForHalfOfVoters(func(h *header) bool { return h.isBusy })
-}
-
-// holdsForHalfOfVoters reports whether at least half of the other voters' headers satisfy predicate.
-func (r *Replica) holdsForHalfOfVoters(predicate func(*header) bool) bool {
-	voters, count := r.getOtherVoters(), 0
-	for site := range voters.All() {
-		if predicate(&r.peers[site].header) {
-			count++
-		}
-	}
-	return 2*count >= voters.Count()
+func (r *Replica) isLatestVoter() bool {
+	latest := r.epochs.getLatest()
+	return latest != nil && r.isVoter(latest)
 }
 
 // hasLateDelegate reports whether this site's delegate is far slower than its other peers, which explains late attempts and a lag.

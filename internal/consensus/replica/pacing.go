@@ -70,7 +70,6 @@ func (r *Replica) spreadPayload(payload []byte, origin knowledge.Site) (isSpread
 type requestPacer struct {
 	budget                int
 	minRemainingTime      time.Duration
-	backlogDuration       time.Duration // see estimateBacklogDuration
 	isSpreading           bool
 	isSpreadSlow          bool
 	isPaused, hasDeferred bool
@@ -84,7 +83,7 @@ func (r *Replica) newRequestPacer() requestPacer {
 	if budget == 0 && r.requests.deferral.start == 0 { // Requests now wait instead of proposals.
 		r.requests.deferral.start = r.now.Monotonic
 	}
-	return requestPacer{budget: budget, isPaused: budget < 0, minRemainingTime: r.updateMinRemainingTime(), backlogDuration: r.estimateBacklogDuration()}
+	return requestPacer{budget: budget, isPaused: budget < 0, minRemainingTime: r.updateMinRemainingTime()}
 }
 
 // paceRequest reports whether the links and the queues of its keys can take q now. It refuses q if those are still behind
@@ -104,9 +103,6 @@ func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 	// A large payload is exempt, since the links have carried it by the time of its attempt.
 	if pacer.minRemainingTime > 0 && !q.IsRead && len(q.Payload) <= maxUnsplitBytes && q.deadline-r.now.Monotonic < pacer.minRemainingTime {
 		q.deliverResult(OutcomeOverloaded, nil)
-		return false
-	}
-	if q.isClientWrite() && q.deadline-r.now.Monotonic < pacer.backlogDuration { // It starts if the replica catches up in time.
 		return false
 	}
 	if pacer.isSpreading && len(q.Payload) > maxUnsplitBytes {

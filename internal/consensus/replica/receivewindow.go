@@ -8,7 +8,7 @@ import (
 
 // A replica that catches up receives faster than it executes, and a pending proposal takes several times the memory of
 // an archived one. So it delays its acknowledgements, and the backlog stays in its peers' archives. A voter never does,
-// since commits wait for its votes. None of this affects safety. See journal/design/catch-up-memory.md.
+// since commits wait for its votes, but becomes a learner once its backlog is too large. None of this affects safety. See journal/design/catch-up-memory.md.
 
 // receiveWindow follows the proposals that one peer has sent until they are stable.
 type receiveWindow struct {
@@ -26,8 +26,8 @@ type receivedRun struct {
 
 // countReceivedProposals adds the proposals of a message from p to its window.
 func (r *Replica) countReceivedProposals(p *peer, message *Message, isNewBoot bool) {
-	w, latest := &p.receiveWindow, r.epochs.getLatest()
-	if isNewBoot || latest != nil && r.isVoter(latest) {
+	w := &p.receiveWindow
+	if isNewBoot {
 		*w = receiveWindow{}
 		return
 	}
@@ -51,8 +51,19 @@ func (r *Replica) chooseAcknowledgement(p *peer) messageNumber {
 	if len(w.runs) > 0 && (r.IsPaused() || r.hasQueuedMessages || r.isBelowTruncationPosition()) {
 		w.busyUntil = r.now.Monotonic + r.roundTimeout
 	}
-	if w.byteCount <= r.limits.WindowBytes/2 || r.now.Monotonic >= w.busyUntil {
+	if w.byteCount <= r.limits.WindowBytes/2 || r.now.Monotonic >= w.busyUntil || r.isLatestVoter() {
 		w.acknowledged = p.header.number
 	}
 	return w.acknowledged
 }
+
+// hasExecutionBacklog reports whether the processor has work left, and the peers' pending proposals exceed maxBytes.
+func (r *Replica) hasExecutionBacklog(maxBytes int) bool {
+	for site := range r.peers {
+		maxBytes -= r.peers[site].receiveWindow.byteCount
+	}
+	return maxBytes < 0 && r.IsPaused()
+}
+
+// getMaxVoterBacklog returns the bytes of pending proposals beyond which a voter leaves. It returns at half of that.
+func (r *Replica) getMaxVoterBacklog() int { return r.limits.RetainedBytes / 2 }

@@ -38,6 +38,7 @@ func (c *reconfiguration) dropRequests() { c.requestedPlan, c.hasTimedOutRequest
 func (r *Replica) startNeededBallots() {
 	r.roundTimeout = r.computeRoundTimeout()
 	r.updateQuorumDelay()
+	r.progress.decided = r.findDecidedPosition()
 	latest := r.epochs.getLatest()
 	if latest == nil || !r.links.hasQuorum() || !r.links.isChecked() || r.now.Timestamp == 0 || !r.mayRecoverWith(latest, r.getConnectedAcceptors(latest)) {
 		r.reconfiguration.endWait()
@@ -118,17 +119,17 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		timeout += r.getSlowLinksAllowance()
 	}
 	// A voter that has returned as a new boot no longer counts as failed, but never finishes its part of the old epoch.
-	if oldest := r.epochs.getEpoch(r.positions.stable.Epoch); oldest != nil && oldest != latest && r.isVoter(oldest) && r.hasRestartedVoter(oldest) {
+	if oldest := r.epochs.getEpoch(r.progress.decided.Epoch); oldest != nil && oldest != latest && r.isVoter(oldest) && r.hasRestartedVoter(oldest) {
 		timeout = r.getStallTimeout() / 3
 	}
 	isStalled := r.now.Monotonic-r.progress.restartedAt > timeout+r.getQuiescentAllowance()
 	// An epoch that has lost voters may turn out to need a seal too, so it joins that of a later epoch.
 	var selected, degraded []*epoch
 	for _, e := range r.epochs.retained {
-		if e.seal != nil || r.positions.isFinished(e) {
+		if e.seal != nil || r.isEpochDecided(e) {
 			continue
 		}
-		isOldest := e.number == r.positions.stable.Epoch
+		isOldest := e.number == r.progress.decided.Epoch
 		isBlocking := isStalled && (e.number < r.epochs.issuing || isOldest && (e != latest || hasFailure || r.isVoter(e)))
 		// The old messages or late votes of a dropped site keep the stable position moving, but far behind the clock.
 		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
@@ -220,9 +221,9 @@ func (p *proposal) hasUnblockedAlternative() bool {
 }
 
 // getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:
-// voters of the latest epoch that stay first, then in the order of succession. A leaving site is often slow.
+// voters of the latest epoch that stay and serve first, then in the order of succession. The others are often slow.
 func (r *Replica) getRank() int {
-	configuration, leaving := r.epochs.getLatest().configuration, r.getDrainingSites()
+	configuration, leaving := r.epochs.getLatest().configuration, r.getDrainingSites()|r.getRedirectingSites()
 	isVoter, rank := configuration.hasVoter(r.site, r.identity.member) && !leaving.Has(r.site), 0
 	for site := range r.getQuorateSites().Without(r.site).All() {
 		isPeerVoter := configuration.hasVoter(site, r.peers[site].header.member) && !leaving.Has(site)

@@ -137,7 +137,7 @@ func (r *Replica) assignRequests() {
 	r.returnBarrierReads()
 	e := r.epochs.getIssuing()
 	canAssign := r.canAssign(e)
-	r.releaseWaitingRequests(!canAssign || r.learner.isReturningRequests)
+	r.releaseWaitingRequests(!canAssign || r.requests.isReturning)
 	r.requests.sortUnassigned()
 	r.declareUndeclaredKeys()
 	r.requests.reachedTime = r.computeReachedTime(e)
@@ -169,12 +169,12 @@ func (r *Replica) assignRequests() {
 			r.finishRequest(q)
 			return true
 		}
-		if canAssign && claimStatus == ClaimValid && !r.learner.isReturningRequests && r.enqueueBehindBacklog(q) {
+		if canAssign && claimStatus == ClaimValid && !r.requests.isReturning && r.enqueueBehindBacklog(q) {
 			return true
 		}
 		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0
 		if !canAssign || claimStatus != ClaimValid || pacer.budget <= 0 || !r.paceRequest(&pacer, q, e) || !r.assignRequest(q, e) {
-			if r.learner.isReturningRequests {
+			if r.requests.isReturning {
 				q.returnRequest() // The next flush finishes it.
 			}
 			return false

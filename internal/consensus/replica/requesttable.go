@@ -20,6 +20,7 @@ const maxFreeRequests = 1 << 12
 type requestTable struct {
 	prefetchedRequests []*request      // a buffer
 	reachedTime        order.Timestamp // computeReachedTime of the last flush
+	isReturning        bool            // see SetReturningRequests
 
 	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
 	timeouts           []*request               // in deadline order

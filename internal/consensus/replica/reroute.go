@@ -5,7 +5,7 @@ import "slices"
 // SetReturningRequests states whether the driver sends new requests to other replicas. Meanwhile a request with
 // IsReturnable that cannot start gets OutcomeReturned, instead of waiting for its timeout.
 func (r *Replica) SetReturningRequests(isReturning bool) {
-	if r.learner.isReturningRequests && !isReturning {
+	if r.requests.isReturning && !isReturning {
 		r.requests.sortUnassigned()
 		for _, q := range r.requests.unassigned {
 			if q.hasReturnedPredecessor() { // The next flush would no longer see that.
@@ -16,7 +16,7 @@ func (r *Replica) SetReturningRequests(isReturning bool) {
 			q.isReturned = false // Its resent copy, which follows it, would be returned again at every flush.
 		}
 	}
-	r.learner.isReturningRequests = isReturning
+	r.requests.isReturning = isReturning
 }
 
 // returnRequest takes a request without an attempt, which is therefore proven to have no effect (rule 7).
@@ -34,7 +34,7 @@ func (q *request) hasReturnedPredecessor() bool {
 
 // returnBarrierReads returns the reads of a replica that may be too far behind to complete a barrier.
 func (r *Replica) returnBarrierReads() {
-	if !r.learner.isReturningRequests || r.IsServing() {
+	if !r.requests.isReturning || r.IsServing() {
 		return
 	}
 	for _, q := range r.requests.timeouts {

@@ -70,7 +70,7 @@ func (r *Replica) completeAgeProbes() {
 		if !probe.hasLimit && r.isAnswered(&probe.barrier) {
 			probe.limit, probe.hasLimit = r.findReadLimit(&probe.barrier, probe.getReadUpperBound(), nil), true
 		}
-		if probe.hasLimit && !r.positions.stable.IsBefore(probe.limit) && r.positions.canExecute() && !r.hasBacklog() {
+		if probe.hasLimit && !r.positions.stable.IsBefore(probe.limit) && r.positions.canExecute() && !r.hasInputBacklog() && !r.IsPaused() {
 			m.currentAt = min(probe.sentAt+maxCurrentAge, r.now.Monotonic)
 			m.completeTime = cmp.Or(probe.sentTime, m.completeTime)
 		} else if r.now.Monotonic <= probe.deadline {

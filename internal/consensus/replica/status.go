@@ -71,7 +71,7 @@ type Status struct {
 	IsCoordinator, ShouldSweep bool
 	// HasSlowLinks is set while the links have recently carried less than the load.
 	HasSlowLinks bool
-	// Stalls has peerdelay.Stalls.Tail of each site.
+	// Stalls has peerdelay.Stalls.Tail of each site, or zero for one that redirects its clients and that no write waits for.
 	Stalls [knowledge.MaxSites]time.Duration
 	// IsBootstrapped is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsBootstrapped bool
@@ -134,9 +134,8 @@ func (r *Replica) GetStatus() Status {
 		status.IsCoordinator, status.ShouldSweep = r.IsCoordinator(), r.ShouldSweep()
 		status.CommonClockError = r.findCommonClockError()
 		status.IsBootstrapped = true
-		status.Stalls[r.site] = r.stallMeter.GetStalls().Tail
+		status.Stalls = r.getRelevantStalls(latest)
 		for site := range r.getOtherSites().All() {
-			status.Stalls[site] = r.peers[site].delay.GetStalls().Tail
 			status.IsBootstrapped = status.IsBootstrapped && r.peers[site].header.latestEpoch != 0
 		}
 	}

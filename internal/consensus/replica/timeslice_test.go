@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/peerdelay"
 )
 
 // pauseAfterEachProposal makes every time slice of n end at once.
@@ -43,20 +42,6 @@ func TestEpochLearnedDuringAPauseDoesNotBecomeStable(t *testing.T) {
 	a.addConfiguration(a.buildNextConfiguration())
 	if a.Step(a.getClock()); a.positions.frontier.IsBefore(a.positions.stable) {
 		t.Errorf("the stable position %v is above the frontier %v", a.positions.stable, a.positions.frontier)
-	}
-}
-
-func TestPausedExecutionCountsAsAStall(t *testing.T) {
-	a, b, c := startNodes(t, buildTestPlan(false))
-	b.pauseAfterEachProposal()
-	for range 20 * peerdelay.Window / flushInterval {
-		a.submitRequest("x")
-	}
-	for b.monotonic < 2*peerdelay.Window {
-		exchangeMessages(a, b, c)
-	}
-	if busy, idle := b.stallMeter.GetStalls().Mean, c.stallMeter.GetStalls().Mean; busy <= minSlowDelay || idle != 0 {
-		t.Errorf("the stall delays are %v and %v; expected over %v only at the busy replica", busy, idle, minSlowDelay)
 	}
 }
 

@@ -352,7 +352,7 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 
 func FuzzMessageDecoder(f *testing.F) {
 	encoder := codec.NewEncoder(nil)
-	serializeHeader(encoder, formats.MaxCluster, &header{entryCount: 2, served: partitionSet{3}})
+	serializeHeader(encoder, formats.MaxCluster, &header{entryCount: 2, advertisement: advertisement{served: partitionSet{3}}})
 	serializeEntry(encoder, &entry{isReply: true, reply: operation.NewExecutedReply([]byte("+OK\r\n"))})
 	serializeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
 	f.Add(encoder.GetBytes())

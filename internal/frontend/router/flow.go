@@ -170,7 +170,7 @@ func (c *core) advanceFlow(f *flow) {
 func (f *flow) canUseRoute(selected route) bool {
 	_, canConvertDeadline := selected.link.computeDeadlineCorrection(f.firstWaiting)
 	return canConvertDeadline && selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) &&
-		(!f.firstWaiting.wasReturned() || selected.isServing(f.key.partition))
+		(!f.firstWaiting.wasReturned() || selected.isServing(f.key.partition) || f.firstWaiting.transaction != nil && selected.isRedirecting(f.key.partition))
 }
 
 // removeFromRoute precedes a change of r.state.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
@@ -33,6 +34,7 @@ const (
 // does not, on resuming, run requests that their sender has already abandoned. For other failures see lostWrite.
 type link struct {
 	peer config.NodeID
+	site knowledge.Site
 	// isPeer is not set for a node that only the transport, or an earlier placement, has as a peer. Such a
 	// link gets no new flows, and advertises no partitions.
 	isPeer     bool
@@ -53,10 +55,10 @@ type link struct {
 	isConnected bool
 	// isReceiving is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
 	isReceiving, isReachable bool
-	served                   partitionSet
-	receiveTime              time.Duration // of the peer's latest message
-	suspicionTime            time.Duration
-	congestion               congestion
+	advertisement
+	receiveTime   time.Duration // of the peer's latest message
+	suspicionTime time.Duration
+	congestion    congestion
 	// waitingFlows has the flows whose awaitedLink this is or was, in order of service.
 	waitingFlows []flowKey
 	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
@@ -167,7 +169,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 	// With a round trip above the lease, the peer would drop requests, and their outcomes would be unknown.
 	hasLeaseExpired := c.now > received.echoedLeaseExpiry
 	isReachable := received.isReceiving && (!hasLeaseExpired || !l.isRemote)
-	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || isReachable && !l.isReachable
+	hasNewRoutes := len(received.served) > 0 && !received.isEqual(&l.advertisement) || isReachable && !l.isReachable
 	c.observeHeader(l, &received)
 	if received.receiverToken != l.ownToken {
 		return nil
@@ -210,7 +212,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	l.peerSendTime = received.leaseExpiry - received.leaseDuration
 	clockOffset := c.now - l.peerSendTime
 	if received.senderToken != l.peerToken {
-		l.peerToken, l.receiveSequence, l.served, l.clockOffset = received.senderToken, 0, nil, clockOffset
+		l.peerToken, l.receiveSequence, l.advertisement, l.clockOffset = received.senderToken, 0, advertisement{}, clockOffset
 		l.offsetHistory = nil
 		c.abandonEntries(l)
 	}
@@ -233,7 +235,7 @@ func (c *core) observeHeader(l *link, received *header) {
 		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
 	}
 	if len(received.served) > 0 {
-		l.served = append(l.served[:0], received.served...)
+		l.served, l.redirected = append(l.served[:0], received.served...), append(l.redirected[:0], received.redirected...)
 	}
 	c.recordKeyCounts(received.keyCounts)
 }

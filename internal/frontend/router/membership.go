@@ -24,8 +24,8 @@ type routing struct {
 	hasOnDemandLinks bool
 	lastRequestTime  time.Duration
 
-	// servedByNode is advertised inside the site, and servedBySite to other sites.
-	servedByNode, servedBySite partitionSet
+	// nodeAdvertisement goes to the peers inside the site, and siteAdvertisement to other sites.
+	nodeAdvertisement, siteAdvertisement advertisement
 	// isWithdrawn is set once the node is about to stop. It then advertises nothing.
 	isWithdrawn bool
 	// requestedPartitions holds the keys of partitionDemands, the partitions that need a fallback route.
@@ -53,7 +53,7 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 	for _, peer := range peers {
 		l := c.getLink(peer)
 		l.isPeer, l.isRemote, l.isOnDemand = true, cluster.GetSite(peer) != ownSite, slices.Contains(onDemandPeers, peer)
-		if l.isRemote {
+		if l.site = cluster.GetSite(peer); l.isRemote {
 			c.remoteLinks = append(c.remoteLinks, l)
 			for _, partition := range nodeMap.GetPartitions(peer) {
 				l.hosted.addPartition(partition)

@@ -61,8 +61,8 @@ type header struct {
 	// clockOffset is the sender's link.clockOffset.
 	clockOffset time.Duration
 
-	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
-	served partitionSet
+	// The advertisement is unchanged if its served set has no byte.
+	advertisement
 	// requested holds the partitions for which the sender needs a route through the receiver's site.
 	requested partitionSet
 	// keyCounts describes the sender's serving replicas. At most one message in each tickInterval has it.
@@ -85,6 +85,9 @@ func serializeHeader(c *codec.Coder, clusterVersion formats.Cluster, h *header) 
 	codec.Signed(c, &h.echoedSendTime, h.echoedLeaseExpiry)
 	codec.Signed(c, &h.clockOffset, 0)
 	codec.Bytes(c, (*[]byte)(&h.served))
+	if c.ClusterVersion >= 3 {
+		codec.Bytes(c, (*[]byte)(&h.redirected))
+	}
 	codec.Bytes(c, (*[]byte)(&h.requested))
 	codec.Slice(c, &h.keyCounts, serializeKeyCount)
 	codec.Unsigned(c, &h.entryCount)

@@ -137,7 +137,7 @@ func (c *core) buildHeader(l *link) header {
 	l.sendSequence++
 	if l.needsHeartbeat {
 		l.needsHeartbeat = false
-		built.served = c.getAdvertisement(l)
+		built.advertisement = c.getAdvertisement(l)
 	}
 	if l.needsKeyCounts {
 		l.needsKeyCounts, built.keyCounts = false, c.localKeyCounts

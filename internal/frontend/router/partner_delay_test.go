@@ -10,10 +10,12 @@ import (
 // switchableLocal serves while isServing is set.
 type switchableLocal struct {
 	echoLocal
-	isServing bool
+	isServing, isRedirecting bool
 }
 
 func (l *switchableLocal) IsServing() bool { return l.isServing }
+
+func (l *switchableLocal) IsRedirecting() bool { return l.isRedirecting }
 
 func TestLateReturnedTransactionGetsNoQuorumOnlyIfAParticipantDidNotServe(t *testing.T) {
 	const partner placement.PartitionID = 1

@@ -10,7 +10,7 @@ func (r *Router) HasServingRoute() bool {
 	c := r.lockCore()
 	defer r.unlockCore()
 	for index, ownSite := range c.ownSiteRoutes {
-		if id := placement.PartitionID(index); ownSite.isServing(id) || c.findNearestFallbackRoute(id) != nil {
+		if id := placement.PartitionID(index); ownSite.isServing(id) || c.hasFallbackRoute(id) {
 			return true
 		}
 	}
@@ -34,5 +34,5 @@ func (r *Router) CountUnavailableSlots() int {
 func (c *core) isUnavailable(id placement.PartitionID) bool {
 	ownSite, requested := c.getOwnSiteRoute(id), c.partitionDemands[id]
 	isObserved := !c.hasOnDemandLinks || ownSite.local != nil || c.now < requested.endTime && !requested.isRecent(c.now)
-	return isObserved && !ownSite.isServing(id) && c.findNearestFallbackRoute(id) == nil
+	return isObserved && !ownSite.isServing(id) && !c.hasFallbackRoute(id)
 }

@@ -43,6 +43,8 @@ type Local interface {
 	// IsServing reports whether the replica expects to complete operations. It is called for every
 	// operation, with the router's lock held, so it should be an atomic load.
 	IsServing() bool
+	// IsRedirecting reports whether the replica does not serve only because it is slow. It is called like IsServing.
+	IsRedirecting() bool
 	// GetKeyCount returns a recent number of the replica's keys. It is called with the router's lock held.
 	GetKeyCount() int64
 }

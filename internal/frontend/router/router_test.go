@@ -32,6 +32,8 @@ type echoLocal struct {
 
 func (*echoLocal) IsServing() bool { return true }
 
+func (*echoLocal) IsRedirecting() bool { return false }
+
 func (*echoLocal) GetKeyCount() int64 { return 0 }
 
 func (l *echoLocal) Submit(session operation.Session, compiled command.Operation, done func(operation.Reply)) {

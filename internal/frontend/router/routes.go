@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/operation"
 )
 
 // startupGrace is the time that a new router allows its links to open. It ends before a waiting request is refused.
@@ -23,6 +24,18 @@ func (r route) isServing(partition placement.PartitionID) bool {
 		return r.local.IsServing()
 	}
 	return r.isReachable() && r.link.served.hasPartition(partition)
+}
+
+func (r route) isRedirecting(partition placement.PartitionID) bool {
+	if r.local != nil {
+		return r.local.IsRedirecting()
+	}
+	return r.isReachable() && r.link.redirected.hasPartition(partition)
+}
+
+// canRun also holds for a slow replica.
+func (r route) canRun(partition placement.PartitionID) bool {
+	return r.isServing(partition) || r.isRedirecting(partition)
 }
 
 func (r route) isRemote() bool { return r.link != nil && r.link.isRemote }
@@ -55,12 +68,12 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
-		if nearest := c.findNearestFallbackRoute(partition); nearest != nil {
+		if selected := c.selectFallbackLink(f.key.session, func(l *link) bool { return route{link: l}.isServing(partition) }); selected != nil {
 			// Two sites at nearly the same distance must not make a flow drain again and again.
-			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && 4*nearest.roundTrip >= 3*f.route.link.roundTrip {
+			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && 4*selected.roundTrip >= 3*f.route.link.roundTrip {
 				return f.route
 			}
-			return route{link: nearest}
+			return route{link: selected}
 		}
 		// A replica holds requests until it serves, which takes longer than opening the links for a fallback route.
 		if isRequestPending || c.now < startupGrace {
@@ -73,14 +86,25 @@ func (c *core) selectRoute(f *flow) route {
 	return route{}
 }
 
-// findNearestFallbackRoute returns the link to the nearest other site that serves partition, or nil.
-func (c *core) findNearestFallbackRoute(partition placement.PartitionID) *link {
+// selectFallbackLink returns a link to another site for which isUsable holds, or nil. The sessions are divided between the
+// nearest two such sites, unless the second is half again as far. One site would get twice its own load.
+func (c *core) selectFallbackLink(session operation.Session, isUsable func(*link) bool) (nearest *link) {
 	for _, l := range c.remoteLinks {
-		if (route{link: l}).isServing(partition) {
+		switch {
+		case nearest != nil && (session.Number%2 == 0 || 2*l.roundTrip >= 3*nearest.roundTrip):
+			return nearest
+		case nearest != nil && l.site == nearest.site, !isUsable(l):
+		case nearest != nil:
 			return l
+		default:
+			nearest = l
 		}
 	}
-	return nil
+	return nearest
+}
+
+func (c *core) hasFallbackRoute(partition placement.PartitionID) bool {
+	return slices.ContainsFunc(c.remoteLinks, func(l *link) bool { return route{link: l}.isServing(partition) })
 }
 
 func (c *core) advanceFlows() {
@@ -117,35 +141,4 @@ func (c *core) sortRemoteLinks() {
 		}
 	}
 	slices.SortStableFunc(c.remoteLinks, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-}
-
-// updateAdvertisements schedules a heartbeat to each peer whose view of the serving partitions is outdated.
-func (c *core) updateAdvertisements() {
-	byNode, bySite := newPartitionSet(len(c.ownSiteRoutes)), newPartitionSet(len(c.ownSiteRoutes))
-	for index, ownSite := range c.ownSiteRoutes {
-		if partition := placement.PartitionID(index); !c.isWithdrawn && ownSite.isServing(partition) {
-			bySite.addPartition(partition)
-			if ownSite.local != nil {
-				byNode.addPartition(partition)
-			}
-		}
-	}
-	hasNodeChanged, hasSiteChanged := !slices.Equal(byNode, c.servedByNode), !slices.Equal(bySite, c.servedBySite)
-	c.servedByNode, c.servedBySite = byNode, bySite
-	for _, l := range c.links {
-		if hasNodeChanged || l.isRemote && hasSiteChanged {
-			c.scheduleHeartbeat(l)
-		}
-	}
-}
-
-// getAdvertisement returns the partitions that a link's peer may send here.
-func (c *core) getAdvertisement(l *link) partitionSet {
-	switch {
-	case !l.isPeer:
-		return newPartitionSet(0)
-	case l.isRemote:
-		return c.servedBySite
-	}
-	return c.servedByNode
 }

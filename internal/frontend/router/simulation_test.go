@@ -74,6 +74,7 @@ type simulatedNode struct {
 	core                          *core // nil while the node is down
 	startTime                     time.Duration
 	isPaused, isServing, isSilent bool
+	isRedirecting                 bool
 	pendingReplies                []pendingReply
 	inbound                       [nodeCount]channel
 	dialRequests                  []config.NodeID
@@ -84,6 +85,8 @@ type simulatedNode struct {
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
+
+func (n *simulatedNode) IsRedirecting() bool { return n.isRedirecting }
 
 func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 

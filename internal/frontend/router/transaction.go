@@ -192,18 +192,12 @@ func (c *core) refuseUnroutedPieces(t *transaction) {
 // dispatchTransaction needs each piece to be the first waiting request of its flow.
 func (c *core) dispatchTransaction(t *transaction) {
 	remote, hasSite := c.selectSite(t)
-	getRoute := func(r *request) route {
-		if remote != nil {
-			return route{link: remote}
-		}
-		return c.getOwnSiteRoute(r.flow.key.partition)
-	}
 	switch {
 	case c.isTooLateToStart(&t.task) && hasSite && t.pieces[0].queueTime == c.now: // It has not waited for a route.
 		c.refusePieces(t, operation.ReplyOverloaded)
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
 		c.refuseUnroutedPieces(t)
-	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(getRoute(r)) }):
+	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(c.getPieceRoute(r, remote)) }):
 	case remote != nil && c.waitForBudget(t, remote):
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
 		c.refusePieces(t, operation.ReplyOverloaded)
@@ -211,7 +205,7 @@ func (c *core) dispatchTransaction(t *transaction) {
 		t.dispatchCount, t.dispatchTime = t.dispatchCount+1, c.now
 		participation := &command.Participation{TransactionID: rand.Uint64() | 1, Partitions: t.pieces[0].operation.Participation.Partitions}
 		for _, r := range t.pieces {
-			r.flow.route, r.operation.Participation = getRoute(r), participation
+			r.flow.route, r.operation.Participation = c.getPieceRoute(r, remote), participation
 			c.dispatchRequest(r)
 			r.flow.advanceFirstWaiting()
 			c.advanceFlow(r.flow)
@@ -239,7 +233,8 @@ func (c *core) findRemoteTransaction(session operation.Session) *transaction {
 	return nil
 }
 
-// selectSite returns the link to a site that serves all participants, or nil for this site.
+// selectSite returns the link to a site that serves all participants, or nil for this site. If each site has a slow one,
+// it takes the nearest at which all can run.
 func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
 	isServedHere, isOpening := true, false
 	for _, r := range t.pieces {
@@ -254,18 +249,38 @@ func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
 			isServedHere = false
 		}
 	}
-	servesAll := func(l *link) bool {
-		return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !route{link: l}.isServing(r.flow.key.partition) })
-	}
+	servesAll := func(l *link) bool { return c.holdsForParticipants(t, l, route.isServing) }
 	if earlier := c.findRemoteTransaction(t.session); earlier != nil && servesAll(earlier.remote) {
 		remote = earlier.remote
 	} else if isServedHere {
 		return nil, !isOpening
-	} else if index := slices.IndexFunc(c.remoteLinks, servesAll); index >= 0 {
-		remote = c.remoteLinks[index]
+	} else {
+		// The session's other requests follow t, and each change of site drains its flows. So a site without any slow replica is best.
+		remote = c.selectFallbackLink(t.session, func(l *link) bool { return len(l.redirected) == 0 && servesAll(l) })
+	}
+	if remote == nil {
+		remote = c.selectFallbackLink(t.session, servesAll)
+	}
+	if remote == nil && c.holdsForParticipants(t, nil, route.canRun) {
+		return nil, true
+	}
+	if remote == nil {
+		remote = c.selectFallbackLink(t.session, func(l *link) bool { return c.holdsForParticipants(t, l, route.canRun) })
 	}
 	if remote != nil && !isServedHere {
 		t.remote, c.remoteTransactions[t.session] = remote, t
 	}
 	return remote, remote != nil
+}
+
+// holdsForParticipants reports whether predicate holds for the route of each piece of t through remote, which is nil for this site.
+func (c *core) holdsForParticipants(t *transaction, remote *link, predicate func(route, slotmap.PartitionID) bool) bool {
+	return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !predicate(c.getPieceRoute(r, remote), r.flow.key.partition) })
+}
+
+func (c *core) getPieceRoute(r *request, remote *link) route {
+	if remote != nil {
+		return route{link: remote}
+	}
+	return c.getOwnSiteRoute(r.flow.key.partition)
 }

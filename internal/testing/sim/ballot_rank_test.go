@@ -15,7 +15,7 @@ func TestSlowCoordinatorLeavesItsBallotToAnotherSite(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	c.GetNode(0).SyncLatency = 60 * time.Millisecond
 	submitWrites(t, c, knowledge.NewSiteSet(1), 4*time.Second)
-	if status := c.GetNode(0).GetStatus(); status.Configuration.Scheme.Live.Has(0) || status.Counters.Ballots != 0 {
-		t.Errorf("sites %b are live after %d ballots of site 0; expected all others, and no ballot", status.Configuration.Scheme.Live, status.Counters.Ballots)
+	if status := c.GetNode(0).GetStatus(); status.Configuration.Coordinator == 0 || status.Counters.Ballots != 0 {
+		t.Errorf("site %d coordinates after %d ballots of site 0; expected another site, and no ballot", status.Configuration.Coordinator, status.Counters.Ballots)
 	}
 }

@@ -120,7 +120,7 @@ func (c *Cluster) Bootstrap(plan replica.Plan) error {
 		return err
 	}
 	return c.RunUntil("all live sites serve", 10*time.Second, func() bool {
-		return bootstrapMember.GetStatus().IsBootstrapped && c.GetServingSites().HasAll(plan.Scheme.Live)
+		return bootstrapMember.GetStatus().IsBootstrapped && c.selectSites((*Node).canServe).HasAll(plan.Scheme.Live)
 	})
 }
 
@@ -133,10 +133,12 @@ func (c *Cluster) GetNode(site knowledge.Site) *Node { return c.nodes[site] }
 // GetSites returns the set of all sites.
 func (c *Cluster) GetSites() knowledge.SiteSet { return knowledge.NewFullSiteSet(len(c.nodes)) }
 
-// GetServingSites returns the sites whose replica runs and takes writes.
+// GetServingSites returns the sites whose replica runs and takes writes, and does not redirect its clients.
 func (c *Cluster) GetServingSites() knowledge.SiteSet {
-	return c.selectSites(func(n *Node) bool { return n.IsRunning() && n.replica.IsServing() })
+	return c.selectSites(func(n *Node) bool { return n.canServe() && !n.replica.IsRedirecting() })
 }
+
+func (n *Node) canServe() bool { return n.IsRunning() && n.replica.IsServing() }
 
 func (c *Cluster) selectSites(isSelected func(*Node) bool) knowledge.SiteSet {
 	var selected knowledge.SiteSet

@@ -38,7 +38,7 @@ func TestLongRoundTripDoesNotExtendSilenceTimeout(t *testing.T) {
 	}
 }
 
-func TestStallingReplicaBecomesLearnerUnderAuto(t *testing.T) {
+func TestStallingReplicaRedirectsUnderAuto(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	const duration = 4 * time.Second
@@ -52,7 +52,7 @@ func TestStallingReplicaBecomesLearnerUnderAuto(t *testing.T) {
 	}
 }
 
-// These pauses reach the silence timeout, or the threshold for learner period. maxLatency is that of a crash.
+// These pauses reach the silence timeout, or the threshold for a redirection. maxLatency is that of a crash.
 func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
@@ -74,7 +74,7 @@ func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 				writes, reads := submitReadsAndWrites(t, c, ringKeyCount, 20*millisecond, 100*millisecond)
 				operations = append(operations, excludeSite(append(writes, reads...), s.site)...)
 				live := c.GetNode(1).GetStatus().Configuration.Scheme.Live
-				if hasLeft = hasLeft || !live.Has(s.site); live.With(s.site) != c.GetSites() {
+				if hasLeft = hasLeft || !live.Has(s.site) || c.GetNode(s.site).replica.IsRedirecting(); live.With(s.site) != c.GetSites() {
 					t.Fatalf("sites %b are live; expected every other site", live)
 				}
 			}

@@ -57,9 +57,10 @@ func schedulePlanner(c *Cluster, conflictRate float64) {
 func submitReadsAndWrites(t testing.TB, c *Cluster, keyCount int, meanGap, duration time.Duration) (writes, reads []*Operation) {
 	t.Helper()
 	for end := c.GetTime() + duration; c.GetTime() < end; {
-		n := drawElement(c.random, c.nodes...)
-		writes = append(writes, n.Submit(Command{Keys: []Key{Key(c.random.IntN(keyCount))}}))
-		reads = append(reads, n.Submit(Command{Keys: []Key{Key(c.random.IntN(keyCount))}, IsRead: true}))
+		if n := drawElement(c.random, c.nodes...); !n.canServe() || !n.replica.IsRedirecting() { // A router would avoid it.
+			writes = append(writes, n.Submit(Command{Keys: []Key{Key(c.random.IntN(keyCount))}}))
+			reads = append(reads, n.Submit(Command{Keys: []Key{Key(c.random.IntN(keyCount))}, IsRead: true}))
+		}
 		testutil.RequireNoError(t, c.RunFor(c.drawDuration(2*meanGap)))
 	}
 	return writes, reads
@@ -192,7 +193,7 @@ func BenchmarkStutter(b *testing.B) {
 	}
 }
 
-func TestMostlyStalledReplicaBecomesLearnerUnderAuto(t *testing.T) {
+func TestMostlyStalledReplicaRedirectsUnderAuto(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, s := startRing(t, synthesis.Auto), stutter{4, 80 * time.Millisecond, 100 * time.Millisecond}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/liveness"
+)
+
+// A replica whose processor or disk is slow keeps voting, since a vote needs no execution. Its clients use another site, and
+// it closes its streams ahead, so no write waits for it. None of this affects safety. Package liveness decides it.
+
+// redirection holds the state of that decision.
+type redirection struct {
+	liveness.Redirector
+	peerStorage [knowledge.MaxSites]liveness.Voter
+}
+
+// IsRedirecting reports whether new requests are faster through another site, although this replica can run them.
+func (r *Replica) IsRedirecting() bool { return r.redirection.IsRedirecting() }
+
+// updateRedirection runs at the end of each flush.
+func (r *Replica) updateRedirection() {
+	latest := r.epochs.getLatest()
+	if latest == nil {
+		return
+	}
+	d, s := &r.redirection, &latest.configuration.Scheme
+	view := liveness.View{
+		Self:      liveness.Voter{Site: r.site, BacklogDelay: r.peers[r.site].header.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean},
+		Peers:     d.peerStorage[:0],
+		SiteCount: r.siteCount,
+		IsAwaited: r.isVoter(latest) && s.Roles[r.site].Origin == r.site && !s.EarlyVotes,
+	}
+	for site := range (r.getOtherVoters() & r.links.connected).All() {
+		p := &r.peers[site]
+		view.Peers = append(view.Peers, liveness.Voter{
+			Site: site, BacklogDelay: p.header.backlogDelay, MeanStall: p.delay.GetStalls().Mean, RoundTrip: p.delay.GetRoundTrip(),
+			IsCongested: p.header.isBusy, IsRedirecting: p.header.isRedirecting,
+		})
+	}
+	d.Update(r.now.Monotonic, &view)
+}
+
+// getRedirectingSites returns the connected sites whose replicas redirect their clients.
+func (r *Replica) getRedirectingSites() (sites knowledge.SiteSet) {
+	for site := range r.links.connected.All() {
+		if site == r.site && r.IsRedirecting() || r.peers[site].header.isRedirecting {
+			sites = sites.With(site)
+		}
+	}
+	return sites
+}
+
+// getCloseLead returns how much further ahead than its offset this replica closes s, of which it is the origin. Any value
+// is safe, since issueProposal stays above the close.
+func (r *Replica) getCloseLead(s *stream) time.Duration {
+	if s.id.getSite() != r.site || r.requests.count > 0 {
+		return 0
+	}
+	return r.redirection.GetCloseLead()
+}
+
+// dependsOn reports whether the writes of another site need the votes of site, or need it as their origin.
+func (e *epoch) dependsOn(site knowledge.Site) bool {
+	return e.countClientSites(site) > 1 || !e.canCommitWithout(knowledge.NewSiteSet(site))
+}
+
+// isStallingScheme reports whether this replica's stalls delay the other sites although it redirects, as under a preset with a leader.
+func (r *Replica) isStallingScheme(e *epoch) bool {
+	return r.IsRedirecting() && r.stallMeter.GetStalls().Mean > slowFactor*r.limits.ActiveInterval && (r.learner.isActive || e.dependsOn(r.site))
+}
+
+// getRelevantStalls returns the stalls for which a successor of e should allow. A delegate or witnesses for a replica that
+// nothing waits for would only add work, to that replica too.
+func (r *Replica) getRelevantStalls(e *epoch) (stalls [knowledge.MaxSites]time.Duration) {
+	stalls[r.site] = r.stallMeter.GetStalls().Tail
+	for site := range r.getOtherSites().All() {
+		stalls[site] = r.peers[site].delay.GetStalls().Tail
+	}
+	for site := range r.getRedirectingSites().All() {
+		if !e.dependsOn(site) {
+			stalls[site] = 0
+		}
+	}
+	return stalls
+}
