@@ -30,7 +30,7 @@ func (p *Partition) reportSilentSites() {
 func (p *Partition) publishServing() {
 	if isLearner := p.replica.IsLearner(); isLearner != p.isLearner {
 		p.isLearner = isLearner
-		p.options.Logger.Warn("a replica stands by while its links are far slower than its peers', or its clock is ahead", "is_standing_by", isLearner)
+		p.options.Logger.Warn("a replica stands by while it cannot vote in time, as with slow links or a clock that is ahead", "is_standing_by", isLearner)
 	}
 	isUnhealthy := p.checkHealthConditions()
 	canServe := (p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy
@@ -98,7 +98,7 @@ const maxUncongestedDelay = 10 * time.Millisecond
 // updatePriority lets congested client connections, whose commands go to another site, run before a slow replica for which
 // nothing waits. Its backlog would otherwise take nearly all of a starved processor. See journal/design/stolen-time.md.
 func (p *Partition) updatePriority() {
-	isDeprioritized := p.isRedirecting.Load() && p.admission.Window.GetInFlightCost() == 0
+	isDeprioritized := p.replica.IsRedirecting() && p.admission.Window.GetInFlightCost() == 0
 	if isDeprioritized {
 		queueDelay, inputDelay := fiber.GetQueueDelay()
 		isDeprioritized = max(queueDelay, inputDelay) > maxUncongestedDelay

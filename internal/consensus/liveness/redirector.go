@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A redirection starts once the latency that it would have saved, integrated over time, reaches switchCost, in square
-	// seconds. That covers the round trip in which each pipeline drains. A saving counts up to maxSaving, so that one sample never suffices.
-	switchCost, maxSaving = 0.04, 400 * time.Millisecond
+	// A redirection starts once the latency that it would have saved, integrated over time, exceeds what it costs if the
+	// slowness then ends: the hop for minHoldDuration. A saving counts up to maxSaving, so that one sample never suffices.
+	maxSaving = time.Second
 	// maxSampleDuration keeps a pause of the process from counting as a long series of samples.
 	maxSampleDuration = 50 * time.Millisecond
 
@@ -29,7 +29,7 @@ const (
 //
 // Invariants:
 //  1. startTime <= updateTime, and updateTime < endTime exactly while the replica redirects.
-//  2. 0 <= forgoneSaving < switchCost.
+//  2. forgoneSaving, in square seconds, is not negative, and is zero while the replica redirects.
 type Redirector struct {
 	updateTime, startTime, endTime time.Duration
 	holdDuration                   time.Duration
@@ -66,18 +66,21 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 		}
 	case hasDestination && view.hasFasterMajority():
 		r.forgoneSaving = max(r.forgoneSaving+min(localDelay-remoteDelay, maxSaving).Seconds()*elapsed.Seconds(), 0)
-		if r.forgoneSaving >= switchCost {
-			r.startRedirection(now)
+		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() {
+			r.startRedirection(now, view.IsVoter)
 		}
 	default:
 		r.forgoneSaving = 0
 	}
 }
 
-func (r *Redirector) startRedirection(now time.Duration) {
+func (r *Redirector) startRedirection(now time.Duration, isVoter bool) {
 	if now-r.endTime > recurrenceWindow {
 		r.holdDuration = 0
 	}
 	r.holdDuration = min(max(holdBackoff*r.holdDuration, minHoldDuration), maxHoldDuration)
+	if !isVoter { // It is catching up, and its clients have not made it slow.
+		r.holdDuration = MaxCloseLead
+	}
 	r.startTime, r.endTime, r.forgoneSaving, r.isEnding = now, now+r.holdDuration, 0, false
 }

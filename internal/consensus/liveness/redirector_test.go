@@ -30,7 +30,7 @@ func newPartition(siteCount int) *partition {
 func (p *partition) runFor(duration time.Duration) (redirecting knowledge.SiteSet) {
 	for end := p.now + duration; p.now < end; p.now += flushInterval {
 		for index, self := range p.voters {
-			view := View{Self: self, SiteCount: len(p.voters), IsAwaited: true}
+			view := View{Self: self, SiteCount: len(p.voters), IsAwaited: true, IsVoter: true}
 			for _, peer := range p.voters {
 				if peer.Site != self.Site && !p.failed.Has(peer.Site) {
 					view.Peers = append(view.Peers, peer)

@@ -42,22 +42,26 @@ type View struct {
 	// SiteCount includes the sites that have failed.
 	SiteCount int
 	// IsAwaited is set if the writes of the peers wait for this replica's closes.
-	IsAwaited bool
+	IsAwaited, IsVoter bool
 }
 
-// compareRoutes returns the latency that serving here adds to a write, and that which the best serving peer would add.
+// compareRoutes returns the latency that serving here adds to a write, and that which the nearest serving peer would add.
 // The former includes the waits of the peers' writes, as if each site had as many.
 func (v *View) compareRoutes() (localDelay, remoteDelay time.Duration, hasDestination bool) {
 	var storage [knowledge.MaxSites]time.Duration
+	var nearest *Voter
 	stalls, congestedCount := storage[:0], 0
-	for _, peer := range v.Peers {
-		if !peer.IsRedirecting {
+	for index := range v.Peers {
+		if peer := &v.Peers[index]; !peer.IsRedirecting {
+			if nearest == nil || peer.RoundTrip < nearest.RoundTrip {
+				nearest = peer
+			}
 			if stalls = append(stalls, peer.MeanStall); peer.IsCongested {
 				congestedCount++
 			}
 		}
 	}
-	if len(stalls) == 0 {
+	if nearest == nil {
 		return 0, 0, false
 	}
 	localDelay, lowestHopDelay := v.Self.BacklogDelay, congestedHopDelay
@@ -66,13 +70,7 @@ func (v *View) compareRoutes() (localDelay, remoteDelay time.Duration, hasDestin
 		localDelay += time.Duration(v.countStalls()) * max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
 		lowestHopDelay = minHopDelay
 	}
-	for _, peer := range v.Peers {
-		delay := max(peer.RoundTrip, lowestHopDelay) + peerFactor*peer.BacklogDelay + ownStallCount*peer.MeanStall
-		if !peer.IsRedirecting && (!hasDestination || delay < remoteDelay) {
-			remoteDelay, hasDestination = delay, true
-		}
-	}
-	return localDelay, remoteDelay, true
+	return localDelay, max(nearest.RoundTrip, lowestHopDelay) + peerFactor*nearest.BacklogDelay + ownStallCount*nearest.MeanStall, true
 }
 
 func (v *View) countStalls() int {

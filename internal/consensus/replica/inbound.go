@@ -71,11 +71,12 @@ func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {
 	return r.peers[source].header.sendDelay > 0 && !r.isLatestVoter()
 }
 
-// isDelayingInput reports whether the running source may look late only because this replica catches up on a busy
-// processor. Relayed copies of the backlog would multiply its work.
+// isDelayingInput reports whether the running source may look late only because this replica catches up.
+// Relayed copies of the backlog would multiply its work.
 func (r *Replica) isDelayingInput(source knowledge.Site) bool {
-	own := &r.peers[r.site].header
-	if !own.isBusy && own.backlogDelay <= MaxLinkDelay || r.isLatestVoter() || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
+	absence := r.now.Monotonic - r.links.lastConnectedAt[source]
+	isBusy := r.peers[r.site].header.backlogDelay > MaxLinkDelay && absence <= maxInputDelay
+	if r.isLatestVoter() || !isBusy && (absence > r.getMaxSilence() || r.findSitesAhead() == 0) {
 		return false
 	}
 	for site := range r.links.getConnectedPeers().All() {

@@ -9,7 +9,8 @@ import (
 )
 
 // A replica whose links do not carry the load, or whose clock is ahead, cannot vote in time. It becomes a learner: it leaves
-// the live sites as a draining one does, and its clients use another site. See journal/design/slow-links.md.
+// the live sites as a draining one does, and its clients use another site. So does a slow one for which redirecting is not enough.
+// See journal/design/slow-links.md.
 const (
 	// A window is slow if a delay exceeds its threshold and slowFactor times that of the other voters. slowWindowCount of
 	// them in a row start a learner period, and as many others end it.
@@ -32,7 +33,7 @@ type learner struct {
 	changedAt, duration   time.Duration
 }
 
-// IsLearner reports whether the replica's links or clock keep it from voting, so that new requests should go elsewhere.
+// IsLearner reports whether the replica cannot vote in time, so that new requests should go elsewhere.
 func (r *Replica) IsLearner() bool { return r.learner.isActive }
 
 // IsClockAhead reports whether most peers receive this replica's messages over maxClockLead before their send time. Its

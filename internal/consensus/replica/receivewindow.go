@@ -66,4 +66,4 @@ func (r *Replica) hasExecutionBacklog(maxBytes int) bool {
 }
 
 // getMaxVoterBacklog returns the bytes of pending proposals beyond which a voter leaves. It returns at half of that.
-func (r *Replica) getMaxVoterBacklog() int { return r.limits.RetainedBytes / 2 }
+func (r *Replica) getMaxVoterBacklog() int { return r.limits.RetainedBytes / 4 }

@@ -30,6 +30,7 @@ func (r *Replica) updateRedirection() {
 		Self:      liveness.Voter{Site: r.site, BacklogDelay: r.peers[r.site].header.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean},
 		Peers:     d.peerStorage[:0],
 		SiteCount: r.siteCount,
+		IsVoter:   r.isVoter(latest),
 		IsAwaited: r.isVoter(latest) && s.Roles[r.site].Origin == r.site && !s.EarlyVotes,
 	}
 	for site := range (r.getOtherVoters() & r.links.connected).All() {

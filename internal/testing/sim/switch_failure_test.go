@@ -78,3 +78,37 @@ func measureFailureDuringSwitch(t *testing.T, c *Cluster, preset string, crashDe
 	_, highest := getLatencies(t, c, append(operations, s.runLoad(s.GetSites()&^failed, 2*time.Second)...))
 	return highest
 }
+
+func TestCrashDuringAPlannedSwitchDelaysWritesNoLonger(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const crashedSite, latencyLimit = 3, 400 * time.Millisecond
+	for _, crashDelay := range []time.Duration{100, 200, 450, 600} {
+		c := startRing(t, synthesis.AdvanceClose)
+		others := c.GetSites().Without(crashedSite)
+		c.GetNode(0).RequestSwitch(c.GetNode(0).GetStatus().Configuration.Plan)
+		writes := submitWrites(t, c, others, crashDelay*time.Millisecond)
+		c.GetNode(crashedSite).Crash(false)
+		_, highest := getLatencies(t, c, slices.Concat(append(writes, submitWrites(t, c, others, 1500*time.Millisecond)...)...))
+		if t.Logf("after a crash at %d ms, the slowest write takes %v", crashDelay, highest); highest > latencyLimit {
+			t.Errorf("expected at most %v", latencyLimit)
+		}
+	}
+}
+
+// The crashed site is the coordinator, so the next epoch takes longest.
+func TestWritesAfterTheSilenceTimeoutDoNotWaitForACrashedSite(t *testing.T) {
+	t.Parallel()
+	c := startRing(t, synthesis.AdvanceClose)
+	others := c.GetSites().Without(0)
+	submitWrites(t, c, others, 500*time.Millisecond)
+	c.GetNode(0).Crash(false)
+	submitWrites(t, c, others, 400*time.Millisecond)
+	early := slices.Concat(submitWrites(t, c, others, 100*time.Millisecond)...)
+	submitWrites(t, c, others, 2*time.Second)
+	earlyMean, _ := getLatencies(t, c, early)
+	mean, _ := getLatencies(t, c, slices.Concat(submitWrites(t, c, others, 200*time.Millisecond)...))
+	if t.Logf("writes take %v directly after the silence timeout, and %v in the next epoch", earlyMean, mean); earlyMean > mean*5/4 {
+		t.Error("expected at most a quarter more")
+	}
+}
