@@ -85,18 +85,20 @@ func TestLaggingReplicaReturnsItsWaitingOperationsInOrder(t *testing.T) {
 			}
 		}
 	}
-	testutil.RequireNoError(t, lagging.callOnLoop(t.Context(), func() error {
+	testutil.RequireNoError(t, lagging.pollOnLoop(t.Context(), func() (bool, error) {
+		if lagging.replica.ShareBacklogDelay(time.Minute, false); !lagging.IsRedirecting() {
+			return false, nil
+		}
 		window, blockingCost := &lagging.admission.Window, flowcontrol.Cost{Total: 10 * flowcontrol.InitialSize}
 		window.Charge(blockingCost)
 		defer window.Release(blockingCost, false)
-		lagging.fallbackRoute.isNeeded = true
-		if lagging.publishServing(); lagging.IsServing() {
-			return errors.New("the replica serves although it needs the fallback route")
+		if lagging.IsServing() {
+			return true, errors.New("the replica serves although it redirects")
 		}
 		lagging.admitOperations(arrived)
 		if !slices.Equal(returnedIndexes, []int{0, 1, 2}) {
-			return fmt.Errorf("the returned operations are %v; expected [0 1 2]", returnedIndexes)
+			return true, fmt.Errorf("the returned operations are %v; expected [0 1 2]", returnedIndexes)
 		}
-		return nil
+		return true, nil
 	}))
 }

@@ -78,9 +78,13 @@ func (r *Redirector) startRedirection(now time.Duration, isVoter bool) {
 	if now-r.endTime > recurrenceWindow {
 		r.holdDuration = 0
 	}
-	r.holdDuration = min(max(holdBackoff*r.holdDuration, minHoldDuration), maxHoldDuration)
-	if !isVoter { // It is catching up, and its clients have not made it slow.
+	switch {
+	case !isVoter: // It is catching up, and its clients have not made it slow.
 		r.holdDuration = MaxCloseLead
+	case r.isEnding: // It has not looked fast.
+		r.holdDuration = max(r.holdDuration, minHoldDuration)
+	default:
+		r.holdDuration = min(max(holdBackoff*r.holdDuration, minHoldDuration), maxHoldDuration)
 	}
 	r.startTime, r.endTime, r.forgoneSaving, r.isEnding = now, now+r.holdDuration, 0, false
 }

@@ -83,8 +83,8 @@ func TestOneSampleAfterAPauseMovesNoClient(t *testing.T) {
 	if redirecting := p.runFor(flushInterval); redirecting != 0 {
 		t.Errorf("sites %b redirect after one sample; expected none", redirecting)
 	}
-	if redirecting := p.runFor(100 * millisecond); redirecting != knowledge.NewSiteSet(0) {
-		t.Errorf("sites %b redirect after 100 ms of a long backlog; expected site 0", redirecting)
+	if redirecting := p.runFor(200 * millisecond); redirecting != knowledge.NewSiteSet(0) {
+		t.Errorf("sites %b redirect after 200 ms of a long backlog; expected site 0", redirecting)
 	}
 }
 
@@ -122,8 +122,8 @@ func TestReplicaThatLooksFastWithoutClientsRarelyReturns(t *testing.T) {
 			wasRedirecting, changeCount = !wasRedirecting, changeCount+1
 		}
 	}
-	if changeCount < 3 || changeCount > 24 || servingDuration > 3*time.Second {
-		t.Errorf("in 5 minutes the route changes %d times, and the replica serves for %v; expected 3 to 24 times, and at most 3s", changeCount, servingDuration)
+	if changeCount < 3 || changeCount > 24 || servingDuration > 10*time.Second {
+		t.Errorf("in 5 minutes the route changes %d times, and the replica serves for %v; expected 3 to 24 times, and at most 10s", changeCount, servingDuration)
 	}
 }
 

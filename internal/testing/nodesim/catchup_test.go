@@ -8,11 +8,12 @@ import (
 	"time"
 )
 
-func TestPausedSiteCatchesUpUnderOverload(t *testing.T) {
+// The other sites leave it no capacity to execute its backlog, which its vote does not need.
+func TestPausedSiteVotesAgainUnderOverload(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		const pauseStart, pauseEnd, overloadEnd, minReadySeconds = 2 * time.Second, 10 * time.Second, 30 * time.Second, 3
-		load := addSurge(keepFirstSites(newBookingLoad(t, overloadEnd+5*time.Second), 5), 10, time.Second, overloadEnd)
-		readySeconds := 0
+		const pauseStart, pauseEnd, overloadEnd, minVotingSeconds, readinessLimit = 2 * time.Second, 10 * time.Second, 22 * time.Second, 3, 5 * time.Second
+		load := addSurge(keepFirstSites(newBookingLoad(t, overloadEnd+readinessLimit), 5), 10, time.Second, overloadEnd)
+		votingSeconds := 0
 		runWithoutReplyLimit(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(ctx context.Context, c *Cluster) error {
 			c.applyAt(0, func(m *Machine) { m.SetSlowdown(14) })
 			lagging := c.Sites[1][0]
@@ -20,18 +21,25 @@ func TestPausedSiteCatchesUpUnderOverload(t *testing.T) {
 			lagging.SetPaused(true)
 			c.SleepUntil(pauseEnd)
 			lagging.SetPaused(false)
-			for ; c.GetOffset() < overloadEnd && readySeconds < minReadySeconds; time.Sleep(time.Second) {
-				if readySeconds++; lagging.GetAdminClient().CheckReadiness(ctx) != nil {
-					readySeconds = 0
+			for ; c.GetOffset() < overloadEnd && votingSeconds < minVotingSeconds; time.Sleep(time.Second) {
+				if votingSeconds++; c.countVoters(ctx) < len(c.Sites) {
+					votingSeconds = 0
 				}
 			}
 			c.applyAt(overloadEnd, func(m *Machine) { m.SetSlowdown(1) })
-			return nil
+			c.SleepUntil(overloadEnd + readinessLimit)
+			return lagging.GetAdminClient().CheckReadiness(ctx)
 		}})
-		if readySeconds < minReadySeconds {
-			t.Errorf("the node is not ready %v after a pause of %v", overloadEnd-pauseEnd, pauseEnd-pauseStart)
+		if votingSeconds < minVotingSeconds {
+			t.Errorf("the node does not vote %v after a pause of %v", overloadEnd-pauseEnd, pauseEnd-pauseStart)
 		}
 	})
+}
+
+// countVoters returns the live sites that the first node reports, or 0.
+func (c *Cluster) countVoters(ctx context.Context) int {
+	metrics, _ := c.Sites[0][0].GetAdminClient().GetMetrics(ctx)
+	return int(metrics["onetrip_live_sites"])
 }
 
 // A replica that catches up within the duration of its outage needs twice its load's capacity. The costs leave it little more.
@@ -54,7 +62,7 @@ func TestSiteReturnsAtPeakWithoutAffectingOtherSites(t *testing.T) {
 		})
 		result.requireNoErrors(sites[0])
 		result.requireWritesWithin(failoverWriteLimit, 0, sites[0])
-		if t.Logf("the site votes %v after its start", catchUpDuration); catchUpDuration > votingLimit {
+		if t.Logf("the site serves %v after its start", catchUpDuration); catchUpDuration > votingLimit {
 			t.Errorf("expected at most %v", votingLimit)
 		}
 	})

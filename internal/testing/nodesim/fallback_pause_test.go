@@ -17,7 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// setUpFallbackRoute makes site 1 the nearest to site 0, and stops the node of partition 0 at site 0, whose commands then go through site 1.
+// setUpFallbackRoute makes site 1 by far the nearest to site 0, and stops the node of partition 0 at site 0, whose commands then go through site 1.
 func (p procedure) setUpFallbackRoute(nearestRoundTrip, otherRoundTrip time.Duration) {
 	p.ChangeLinks(func(int, int) bool { return true }, func(link *simnet.Condition) { link.Delay = otherRoundTrip / 2 })
 	p.ChangeLinks(func(from, to int) bool { return from+to == 1 }, func(link *simnet.Condition) { link.Delay = nearestRoundTrip / 2 })
@@ -82,7 +82,7 @@ func (p procedure) checkRefusalsDuringFallbackPauses(pauses []time.Duration, sen
 func TestPieceReturnedByFallbackRouterStallsNoTransaction(t *testing.T) {
 	const interval, pause = 25 * time.Millisecond, 400 * time.Millisecond
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
-		p.setUpFallbackRoute(40*time.Millisecond, 60*time.Millisecond)
+		p.setUpFallbackRoute(40*time.Millisecond, 70*time.Millisecond)
 		knownissue.ExpectFailure(t, func() error {
 			return p.checkRefusalsDuringFallbackPauses([]time.Duration{pause, pause, pause}, func(ctx context.Context, replies *replyCounts) {
 				var senders sync.WaitGroup
@@ -103,7 +103,7 @@ func TestPieceReturnedByFallbackRouterStallsNoTransaction(t *testing.T) {
 func TestWriteReturnedByFallbackRouterIsNotOvertaken(t *testing.T) {
 	pauses := []time.Duration{260 * time.Millisecond, 280 * time.Millisecond, 300 * time.Millisecond}
 	runBootstrappedProcedure(t, 5, 2, func(t *testing.T, p procedure) {
-		p.setUpFallbackRoute(160*time.Millisecond, 200*time.Millisecond)
+		p.setUpFallbackRoute(160*time.Millisecond, 250*time.Millisecond)
 		knownissue.ExpectFailure(t, func() error {
 			return p.checkRefusalsDuringFallbackPauses(pauses, func(ctx context.Context, replies *replyCounts) {
 				p.sendPeriodicCommands(ctx, p.Sites[0][1], 10*time.Millisecond, replies, func(int) []byte { return resp.AppendRequest(nil, "INCR", "{b}counter") })
