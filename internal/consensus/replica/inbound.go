@@ -74,9 +74,9 @@ func (r *Replica) isReceivingBacklog(source knowledge.Site) bool {
 // isDelayingInput reports whether the running source may look late only because this replica catches up.
 // Relayed copies of the backlog would multiply its work.
 func (r *Replica) isDelayingInput(source knowledge.Site) bool {
-	absence := r.now.Monotonic - r.links.lastConnectedAt[source]
-	isBusy := r.peers[r.site].header.backlogDelay > MaxLinkDelay && absence <= maxInputDelay
-	if r.isLatestVoter() || !isBusy && (absence > r.getMaxSilence() || r.findSitesAhead() == 0) {
+	isBusy := r.peers[r.site].header.backlogDelay > MaxLinkDelay && r.now.Monotonic-r.links.lastConnectedAt[source] <= maxInputDelay
+	isSending := r.peers[source].header.member.Boot != 0 && r.now.Monotonic-r.peers[source].receivedAt <= r.getMaxSilence()
+	if r.isLatestVoter() || !isBusy && (!isSending || r.findSitesAhead() == 0) {
 		return false
 	}
 	for site := range r.links.getConnectedPeers().All() {
