@@ -10,6 +10,7 @@ import (
 const (
 	// A redirection starts once the latency that it would have saved, integrated over time, exceeds what it costs if the
 	// slowness then ends: the hop for minHoldDuration. A saving counts up to maxSaving, so that one sample never suffices.
+	// Stalls have already recurred, so those that cost half again as much as the hop start it at once.
 	maxSaving = time.Second
 	// maxSampleDuration keeps a pause of the process from counting as a long series of samples.
 	maxSampleDuration = 50 * time.Millisecond
@@ -56,7 +57,8 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 	}
 	elapsed, wasRedirecting := min(now-r.updateTime, maxSampleDuration), r.IsRedirecting()
 	r.updateTime = now
-	localDelay, remoteDelay, hasDestination := view.compareRoutes()
+	stallDelay, remoteDelay, hasDestination := view.compareRoutes()
+	localDelay := view.Self.BacklogDelay + stallDelay
 	switch {
 	case wasRedirecting && (r.isEnding || view.isNeeded()):
 		r.endTime, r.isEnding = min(r.endTime, now+MaxCloseLead), true
@@ -66,7 +68,7 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 		}
 	case hasDestination && view.hasFasterMajority():
 		r.forgoneSaving = max(r.forgoneSaving+min(localDelay-remoteDelay, maxSaving).Seconds()*elapsed.Seconds(), 0)
-		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() {
+		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() || 2*stallDelay > 3*remoteDelay {
 			r.startRedirection(now, view.IsVoter)
 		}
 	default:

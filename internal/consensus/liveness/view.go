@@ -25,7 +25,8 @@ type Voter struct {
 	Site knowledge.Site
 	// BacklogDelay is how long ready work waits for its processors. A wait for another site or partition is no part of it.
 	BacklogDelay time.Duration
-	// MeanStall is how long a message that falls due waits for its next flush, through stolen time or slow syncs.
+	// MeanStall is how long a message that falls due waits for its next flush, through stolen time or slow syncs. It
+	// must count only stalls that have recurred for a second.
 	MeanStall time.Duration
 	// RoundTrip is from the deciding replica.
 	RoundTrip time.Duration
@@ -45,9 +46,9 @@ type View struct {
 	IsAwaited, IsVoter bool
 }
 
-// compareRoutes returns the latency that serving here adds to a write, and that which the nearest serving peer would add.
+// compareRoutes returns the latency that this replica's stalls add to a write, and that which the nearest serving peer would add.
 // The former includes the waits of the peers' writes, as if each site had as many.
-func (v *View) compareRoutes() (localDelay, remoteDelay time.Duration, hasDestination bool) {
+func (v *View) compareRoutes() (stallDelay, remoteDelay time.Duration, hasDestination bool) {
 	var storage [knowledge.MaxSites]time.Duration
 	var nearest *Voter
 	stalls, congestedCount := storage[:0], 0
@@ -64,13 +65,13 @@ func (v *View) compareRoutes() (localDelay, remoteDelay time.Duration, hasDestin
 	if nearest == nil {
 		return 0, 0, false
 	}
-	localDelay, lowestHopDelay := v.Self.BacklogDelay, congestedHopDelay
+	lowestHopDelay := congestedHopDelay
 	if 2*congestedCount <= len(stalls) {
 		slices.Sort(stalls)
-		localDelay += time.Duration(v.countStalls()) * max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
+		stallDelay = time.Duration(v.countStalls()) * max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
 		lowestHopDelay = minHopDelay
 	}
-	return localDelay, max(nearest.RoundTrip, lowestHopDelay) + peerFactor*nearest.BacklogDelay + ownStallCount*nearest.MeanStall, true
+	return stallDelay, max(nearest.RoundTrip, lowestHopDelay) + peerFactor*nearest.BacklogDelay + ownStallCount*nearest.MeanStall, true
 }
 
 func (v *View) countStalls() int {

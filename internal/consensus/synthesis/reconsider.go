@@ -17,8 +17,6 @@ const (
 	// minSwitchGain is the least saving for a switch. It is above what an error of 2 ms in each
 	// measured round trip can cause.
 	minSwitchGain = 2 * time.Millisecond
-	// A change of the offsets alone must also save the longest stall over stallNoiseDivisor.
-	stallNoiseDivisor = 6
 )
 
 // Reconsider decides whether a partition under policy, one of Names, should replace its current
@@ -70,12 +68,7 @@ func (m *model) reconsiderAuto(current *scheme.Scheme) (next scheme.Scheme, reas
 	if m.longestStall >= minSwitchGain {
 		metric += " and stalls of " + formatDuration(m.longestStall)
 	}
-	// The measured stalls vary from second to second. Offsets that follow them would start an epoch every few seconds.
-	var noise time.Duration
-	if next.Name == AdvanceClose && current.Name == AdvanceClose {
-		noise = m.longestStall / stallNoiseDivisor
-	}
-	return selectScheme(previous, best, isSimpler || isClearGain(previous.cost, best.cost+noise, autoSwitchGain), metric)
+	return selectScheme(previous, best, isSimpler || isClearGain(previous.cost, best.cost, autoSwitchGain), metric)
 }
 
 const reasonPinned = "chose %s: the scheme is pinned"
