@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// A redirection starts once the latency that it would have saved, integrated over time, exceeds what it costs if the
-	// slowness then ends: the hop for minHoldDuration. A saving counts up to maxSaving, so that one sample never suffices.
-	// Stalls have already recurred, so those that cost half again as much as the hop start it at once.
-	maxSaving = time.Second
+	// A backlog delay above maxBacklogDelay is no passing burst, and flow control then starts no operation.
+	maxBacklogDelay = 500 * time.Millisecond
 	// maxSampleDuration keeps a pause of the process from counting as a long series of samples.
 	maxSampleDuration = 50 * time.Millisecond
 
@@ -67,8 +65,10 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 			r.endTime = now + r.holdDuration
 		}
 	case hasDestination && view.hasFasterMajority():
-		r.forgoneSaving = max(r.forgoneSaving+min(localDelay-remoteDelay, maxSaving).Seconds()*elapsed.Seconds(), 0)
-		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() || 2*stallDelay > 3*remoteDelay {
+		// The saving so far must exceed what a redirection costs if the slowness ends at once. Stalls have already recurred.
+		r.forgoneSaving = max(r.forgoneSaving+(localDelay-remoteDelay).Seconds()*elapsed.Seconds(), 0)
+		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() ||
+			view.Self.BacklogDelay > max(maxBacklogDelay, remoteDelay) || 2*stallDelay > 3*remoteDelay {
 			r.startRedirection(now, view.IsVoter)
 		}
 	default:

@@ -76,15 +76,21 @@ func TestClientsMoveOnlyIfThatIsFaster(t *testing.T) {
 	}
 }
 
-func TestOneSampleAfterAPauseMovesNoClient(t *testing.T) {
-	p := newPartition(3)
-	p.runFor(time.Second)
-	p.now, p.voters[0].BacklogDelay = p.now+time.Minute, time.Minute
-	if redirecting := p.runFor(flushInterval); redirecting != 0 {
-		t.Errorf("sites %b redirect after one sample; expected none", redirecting)
-	}
-	if redirecting := p.runFor(200 * millisecond); redirecting != knowledge.NewSiteSet(0) {
-		t.Errorf("sites %b redirect after 200 ms of a long backlog; expected site 0", redirecting)
+func TestOnlyALastingOrLongBacklogMovesClients(t *testing.T) {
+	for _, test := range []struct {
+		delay, duration    time.Duration
+		expectsRedirection bool
+	}{
+		{300 * millisecond, 500 * millisecond, false},
+		{300 * millisecond, 700 * millisecond, true},
+		{2 * maxBacklogDelay, flushInterval, true},
+	} {
+		p := newPartition(3)
+		p.runFor(time.Second)
+		p.now, p.voters[0].BacklogDelay = p.now+time.Minute, test.delay // The pause counts for little.
+		if isRedirecting := p.runFor(test.duration).Has(0); isRedirecting != test.expectsRedirection {
+			t.Errorf("%+v: isRedirecting is %t", test, isRedirecting)
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func TestTransactionFindsASiteWhileEachHasASlowReplica(t *testing.T) {
 		s.remoteLinks = []*link{newRemoteLink(1, time.Millisecond, test.states[1]), newRemoteLink(2, time.Second, test.states[2])}
 		s.submitLines("MSET a 1 b 1")
 		s.runDeferredSteps()
-		if counts := [3]int{len(s.submissions), len(s.remoteLinks[0].outstanding), len(s.remoteLinks[1].outstanding)}; counts[test.expectedSite] != 2 {
+		if counts := [3]int{len(s.submissions), len(s.remoteLinks[0].outstanding.listRequests()), len(s.remoteLinks[1].outstanding.listRequests())}; counts[test.expectedSite] != 2 {
 			t.Errorf("%s: the pieces by site are %v; expected both at site %d", name, counts, test.expectedSite)
 		}
 	}
