@@ -1,9 +1,6 @@
 package flowcontrol
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Cause says why an operation is refused.
 type Cause uint8
@@ -40,6 +37,8 @@ type Controller[T any] struct {
 	handler  Handler[T]
 	demand   demandMonitor
 	shedding sheddingState
+	// hotShare is the share of hot slots in the recent starts.
+	hotShare float64
 	// arrivalTime is that of the last operation.
 	now, arrivalTime, sheddingEnd, nextExpiryTime time.Duration
 	// longestWait is that of the operations that have started since TakeLongestWait.
@@ -78,7 +77,7 @@ func (c *Controller[T]) Admit(request Request, operation *T) {
 	case c.wouldBeLate(&request):
 		c.refuseOperation(operation, CauseDeadline)
 	case c.canStart(request.Slot) && !c.Queue.HasSession(request.Session):
-		c.handler.StartOperation(operation)
+		c.startOperation(&request, operation)
 	case c.Queue.HasCapacity(&request, c.getQueueLimit()):
 		c.Queue.Push(request, operation)
 	default:
@@ -92,11 +91,10 @@ func (c *Controller[T]) Update(now time.Duration, feedback Feedback) {
 	if isRising && c.Window.IsCongested() && c.exceedsStandingWait() {
 		c.sheddingEnd = now + SheddingDuration
 	}
-	switch round := c.Queue.round; {
-	case !c.isShedding():
+	switch {
+	case !c.isShedding() && !feedback.IsMajoritySaturated: // A site with a higher target would displace the others.
 		c.shedding = notShedding
-	case len(round) == 0 && c.shedding != notShedding:
-	case len(round) <= maxHotSlotCount && slices.ContainsFunc(round, func(s *slotQueue[T]) bool { return c.Window.isHot(s.slot) }):
+	case c.hotShare > minHotShare:
 		c.shedding = sheddingHotSlots
 	default:
 		c.shedding = sheddingAllSlots
@@ -125,6 +123,13 @@ func (c *Controller[T]) startWaiting(request *Request, operation *T) {
 		return
 	}
 	c.longestWait = max(c.longestWait, c.now-request.ArrivalTime)
+	c.startOperation(request, operation)
+}
+
+func (c *Controller[T]) startOperation(request *Request, operation *T) {
+	if c.hotShare *= 1 - hotShareSmoothing; c.Window.isHot(request.Slot) {
+		c.hotShare += hotShareSmoothing
+	}
 	request.Cost = c.handler.StartOperation(operation)
 }
 

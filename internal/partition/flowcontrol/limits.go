@@ -70,8 +70,10 @@ const (
 	congestedHeadroom, unusedSizeExcess = 1.25, 100 * time.Millisecond
 	// rateTimeConstant is that of the mean rate of releases.
 	rateTimeConstant = 400 * time.Millisecond
-	// A slot is hot while its cost exceeds both the size over maxHotSlotCount and minHotCost.
+	// A slot is hot while its cost exceeds both minHotCost and the cost in flight over maxHotSlotCount.
 	maxHotSlotCount, minHotCost = 8, minSize / 2
+	// Only hot slots are shed while they have minHotShare of the starts. Each start has the weight hotShareSmoothing.
+	minHotShare, hotShareSmoothing = 0.4, 1.0 / 256
 	// The other slots may exceed the size by overdraftFactor times itself, and at most by maxOverdraft.
 	overdraftFactor, maxOverdraft = 3, 512
 )

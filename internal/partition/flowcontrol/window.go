@@ -24,6 +24,8 @@ type Feedback struct {
 	// WriteShare is this replica's rate of writes divided by the mean of all sites.
 	WriteShare float64
 	SiteCount  int
+	// IsMajoritySaturated is set while the controllers of a majority report IsSaturated.
+	IsMajoritySaturated bool
 }
 
 // Window limits the cost that a replica has started and that a majority has not executed. It reacts to queueing delays, and
@@ -82,7 +84,7 @@ func (w *Window) hasCapacity(isHot bool, exemptCost int) bool {
 }
 
 func (w *Window) isHot(slot uint16) bool {
-	return int(w.slotCosts[slot]) > max(int(w.size)/maxHotSlotCount, minHotCost)
+	return int(w.slotCosts[slot]) > max(w.inFlightCost/maxHotSlotCount, minHotCost)
 }
 
 // Charge adds the cost of an operation that starts, or a later increase of it.
