@@ -46,7 +46,7 @@ var regulations = [...]regulation{
 	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog. The majority's target
 	// is divided by the cube root of the number of sites: more sites send smaller batches, and a write waits for more replicas.
 	sheddingHotSlots: {
-		targets:      Delays{Majority: 11600 * time.Microsecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 14 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
 		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum,
 	},
 }
@@ -73,7 +73,7 @@ const (
 	// A slot is hot while its cost exceeds both minHotCost and the cost in flight over maxHotSlotCount.
 	maxHotSlotCount, minHotCost = 8, minSize / 2
 	// Only hot slots are shed while they have minHotShare of the starts. Each start has the weight hotShareSmoothing.
-	minHotShare, hotShareSmoothing = 0.4, 1.0 / 256
+	minHotShare, hotShareSmoothing = 0.3, 1.0 / 256
 	// The other slots may exceed the size by overdraftFactor times itself, and at most by maxOverdraft.
 	overdraftFactor, maxOverdraft = 3, 512
 )

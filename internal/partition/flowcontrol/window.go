@@ -137,7 +137,9 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 		if w.gain >= 0 {
 			w.capacity = w.releaseRate
 		}
-		w.gain = -min(float64(excess)/float64(regulations[shedding].decreaseTime), maxDecrease)
+		// A small excess must undo the growth that a small deficit allows, or the delay would settle far above its target.
+		smallDecrease := minGain * min(2*float64(excess)/float64(targets.Majority), 1)
+		w.gain = -min(smallDecrease+float64(excess)/float64(regulations[shedding].decreaseTime), maxDecrease)
 		w.congestion, w.isLimitedByLinks = min(w.congestion+excessWeight*excess, maxCongestion), excess > processorExcess
 		w.reduceUnusedSize(max(congestedHeadroom*usedCost, w.getLowestSize()), float64(excess)/float64(unusedSizeExcess))
 		return
