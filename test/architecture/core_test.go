@@ -12,7 +12,7 @@ import (
 
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
-	corePackages := []string{"consensus/replica", "execution/scheduler", "execution/transaction", "execution/verdict", "consensus/peerdelay", "consensus/paxos", "consensus/knowledge", "consensus/scheme", "consensus/order", "platform/codec", "platform/integer", "cluster/slotmap", "platform/hashindex", "platform/cacheline", "platform/slab", "platform/formats"}
+	corePackages := []string{"consensus/replica", "execution/scheduler", "execution/transaction", "execution/verdict", "consensus/peerdelay", "consensus/liveness", "partition/flowcontrol", "consensus/paxos", "consensus/knowledge", "consensus/scheme", "consensus/order", "platform/codec", "platform/integer", "cluster/slotmap", "platform/hashindex", "platform/cacheline", "platform/slab", "platform/formats"}
 	allowedImports := []string{
 		"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
 		"github.com/cespare/xxhash/v2",
