@@ -51,7 +51,7 @@ var exchangeMutations = []mutation{
 		transactionSeeds},
 	{"rule X11: a collected input is void", "AnswerRowQueries",
 		"collectedCount++\n\t\t\tx.sendAnswer(asked, answer{kind: answerCollected})", "collectedCount++\nx.sendAnswer(asked, answer{kind: answerVoid})",
-		transactionSeeds},
+		"testing/sim.TestRuleX11CollectedInputIsNoVoid"},
 	{"rule X11: a missing input causes no snapshot", "QueryMissingInputs",
 		"needsSnapshot || s.isCollected", "false",
 		"testing/sim.TestPeersSupplyInputsOrSnapshotWhileNoPartnerRuns"},

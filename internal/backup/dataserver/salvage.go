@@ -52,9 +52,16 @@ func (s *Server) findSurvivor(ctx context.Context, id placement.PartitionID) ins
 		targets = append(targets, v.Placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
 	for _, outcome := range rpc.CallNodes[inspectedSurvivor](ctx, s.Calls, targets, methodInspectSurvivor, id) {
-		if found := outcome.Result; outcome.Err == nil && !best.IsOpening && (found.IsOpening || compareSurvivors(best.Survivor, found.Survivor) < 0) {
-			best = found
+		if outcome.Err == nil {
+			best = selectSurvivor(best, outcome.Result)
 		}
+	}
+	return best
+}
+
+func selectSurvivor(best, found inspectedSurvivor) inspectedSurvivor {
+	if !best.IsOpening && (found.IsOpening || compareSurvivors(best.Survivor, found.Survivor) < 0) {
+		return found
 	}
 	return best
 }

@@ -274,3 +274,28 @@ func TestRuleX1EpochChangesOrderNoTransactionsOppositely(t *testing.T) {
 	}
 	testutil.RequireNoError(t, p.CheckConvergence())
 }
+
+// Site 2 replays a committed piece after the partners have deleted its input, and hears no peer.
+func TestRuleX11CollectedInputIsNoVoid(t *testing.T) {
+	p := startPartitionPair(t, func(limits *replica.Limits, _ *replica.Plan) { limitRetention(limits) })
+	lagging, others := p.own.GetNode(2), knowledge.NewSiteSet(0, 1)
+	piece := p.submitTransfer(0)
+	p.waitForIssue()
+	p.runFor(20 * time.Millisecond)
+	p.SiteLink.Delay = 500 * time.Millisecond
+	p.runFor(400 * time.Millisecond)
+	lagging.Crash(false)
+	p.SiteLink.Delay = time.Millisecond
+	p.requireOutcome(piece, replica.OutcomeExecuted, time.Second)
+	for range 2000 { // The log is truncated, the input is deleted, and the partner's cache expires.
+		p.own.GetNode(0).Submit(Command{Keys: []Key{1}, PaddingBytes: 1000})
+		p.runFor(10 * time.Millisecond)
+	}
+	p.own.SetCut(others, knowledge.NewSiteSet(2), true)
+	lagging.Start()
+	if p.runFor(3 * time.Second); p.partner.GetCounts()["CollectedAnswers"] == 0 || lagging.GetStatus().Counters.VoidPieces > 0 {
+		t.Errorf("%d answers were \"collected\", and %d pieces are void; expected some and none", p.partner.GetCounts()["CollectedAnswers"], lagging.GetStatus().Counters.VoidPieces)
+	}
+	p.own.Heal(p.own.GetSites())
+	testutil.RequireNoError(t, p.CheckConvergence())
+}
