@@ -27,6 +27,7 @@ var mutations = slices.Concat(
 	fingerprintMutations,
 	flushMutations,
 	importMutations,
+	replayMutations,
 	journalMutations,
 	membershipMutations,
 	multiSlotMutations,

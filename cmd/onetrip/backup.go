@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -157,52 +156,6 @@ func newExportCommand() *cobra.Command {
 		keyCount, err := backup.Export(command.Context(), getOptions(), []byte(*prefix), command.OutOrStdout())
 		if err == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "exported %d keys\n", keyCount)
-		}
-		return err
-	}
-	return command
-}
-
-func newImportCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "import --address ADMIN (--input FILE | --from-redis ADDRESS)",
-		Short: "Store the keys of a JSON Lines file or of a Redis server or cluster",
-		Long: "Store keys with their expiry times. Without --overwrite, keys that exist with another value or deadline\n" +
-			"are listed, and nothing is written. Entries that cannot be stored are listed\n" +
-			"on standard output, the others are imported, and the exit status is then 1.\n" +
-			"The import fails if the source changes meanwhile, or if it could apply a refund twice.\n" +
-			"The same command resumes an interrupted import within 24 hours of its start.",
-		Args: cobra.NoArgs,
-	}
-	getOptions := addTransferFlags(command)
-	path := command.Flags().String("input", "", "JSON Lines `file`, or - for standard input")
-	overwrites := command.Flags().Bool("overwrite", false, "replace keys that exist with another value or deadline")
-	staleKeys := command.Flags().String("stale-keys", "refuse", "`policy` for the keys that the source has lost since an unfinished import: refuse, delete or keep")
-	continuedID := command.Flags().String("continues", "", "`ID` of an unfinished import of the same source at another path or address")
-	redisSource := addRedisFlags(command)
-	command.MarkFlagsOneRequired("input", "from-redis")
-	command.MarkFlagsMutuallyExclusive("input", "from-redis")
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options := backup.ImportOptions{Options: getOptions(), Overwrites: *overwrites, Continues: *continuedID, Rejections: command.OutOrStdout()}
-		if options.StaleKeys, err = backup.ParseStaleKeyPolicy(*staleKeys); err != nil {
-			return fmt.Errorf("--stale-keys: %w", err)
-		}
-		var source backup.Source
-		if command.Flags().Changed("input") {
-			source, err = backup.OpenFileSource(*path)
-		} else {
-			source, err = redisSource.openSource(command.Context(), options.Client.IsInsecure)
-		}
-		if err != nil {
-			return err
-		}
-		defer func() { _ = source.Close() }()
-		counts, err := backup.Import(command.Context(), options, source)
-		if err == nil {
-			fmt.Fprintf(command.OutOrStdout(), "imported %d keys; %d had expired; %d entries were rejected\n", counts.ImportedCount, counts.ExpiredCount, counts.RejectedCount)
-		}
-		if counts.RejectedCount > 0 {
-			err = cmp.Or(err, errors.New("the listed entries were not imported; all others were"))
 		}
 		return err
 	}

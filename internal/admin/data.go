@@ -190,6 +190,8 @@ type DataServer interface {
 	OpenChanges(ctx context.Context, read ChangeRead) (io.Reader, error)
 	// WriteRows stores a row stream, and writes a RowWriteResult to output.
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
+	// RunReplays runs replays concurrently, and returns the result of each.
+	RunReplays(ctx context.Context, replays []Replay) []ReplayResult
 }
 
 func newStreamHandler[Read any](openStream func(context.Context, Read) (io.Reader, error)) http.HandlerFunc {
@@ -239,6 +241,7 @@ func NewDataRoutes(server DataServer) []Route {
 		{Pattern: "POST /data/read", Handler: newStreamHandler(server.OpenRows)},
 		{Pattern: "POST /data/changes", Handler: newStreamHandler(server.OpenChanges)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
+		{Pattern: "POST /data/replay", Handler: newReplayHandler(server), MaxBodyBytes: maxRowWriteBytes},
 	}
 }
 

@@ -100,7 +100,7 @@ func (b *builtCollections) buildRows(source *spool, j *job) (err error) {
 
 // isBuiltCollection is false for a string, and for a collection that j writes as a deletion.
 func isBuiltCollection(key rowformat.Key, j *job) bool {
-	return key.Type != rowformat.TypeString && !isObsolete(key, j.StartTime.UnixMilli())
+	return key.Type != rowformat.TypeString && !isObsolete(key, j.getDeadlineCutoff())
 }
 
 func (b *builtCollections) addCollection(key rowformat.Key, slot uint16, j *job) (err error) {

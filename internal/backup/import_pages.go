@@ -40,9 +40,7 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inhe
 		rows = nil
 	}
 	addPage := func(hashes []uint64, pageCount *int) {
-		content, _ := binary.Append(nil, binary.LittleEndian, hashes) // It fails only for a type without a fixed size.
-		rows = append(rows, j.newRow(j.getPageName(j.countPages()), content))
-		if *pageCount++; len(rows) == maxPendingPages {
+		if rows = append(rows, j.addPage(hashes, pageCount)); len(rows) == maxPendingPages {
 			flushRows()
 		}
 	}
@@ -65,6 +63,23 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inhe
 	addPage(contents, &j.Progress.ContentPageCount)
 	flushRows()
 	return err
+}
+
+// writeNamePages stores names as the only pages of j.
+func (j *job) writeNamePages(ctx context.Context, c *cluster, names nameSet) error {
+	var rows []rowformat.Row
+	for page := range slices.Chunk([]uint64(names), hashesPerPage) {
+		rows = append(rows, j.addPage(page, &j.Progress.NamePageCount))
+	}
+	return c.writeRows(ctx, j.fence, rand.Text(), rows)
+}
+
+// addPage returns the row of the next page, and increments pageCount, which is a field of j.
+func (j *job) addPage(hashes []uint64, pageCount *int) rowformat.Row {
+	content, _ := binary.Append(nil, binary.LittleEndian, hashes) // It fails only for a type without a fixed size.
+	row := j.newRow(j.getPageName(j.countPages()), content)
+	*pageCount++
+	return row
 }
 
 // readPages returns the sorted hashes in pageCount pages from firstIndex.

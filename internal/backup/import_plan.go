@@ -140,7 +140,7 @@ func (p *importPlan) newLoad(c *cluster, j *job, built *builtCollections, overwr
 			if isBuiltCollection(key, j) {
 				return nil
 			}
-			if row.IsCollection() || isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
+			if row.IsCollection() || isObsolete(key, j.getDeadlineCutoff()) && p.counters.deadlines[string(key.Name)] == 0 {
 				row.Value = nil
 			}
 			return visit(row)

@@ -62,7 +62,8 @@ func (s *redisSource) visitShards(ctx context.Context, visit func(*redisServer) 
 		if !seed.isClusterNode() {
 			return visit(seed)
 		}
-		addresses, slotOwners, err = seed.findPrimaries(ctx)
+		slotsByAddress, owners, err := seed.findPrimaries(ctx)
+		addresses, slotOwners = slices.Sorted(maps.Keys(slotsByAddress)), owners
 		return err
 	})
 	for index := 0; index < len(addresses) && err == nil; index++ {

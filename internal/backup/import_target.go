@@ -114,7 +114,7 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	case err != nil:
 		return errors.Join(differingErr, err)
 	case (t.isLocationImported || t.hasFinishedPredecessor) && t.unlistedCount > 0:
-		return errors.Join(differingErr, t.listUnlistedKeys())
+		return errors.Join(differingErr, listUnlistedKeys(t.options.Rejections, t.unlistedNames, t.unlistedCount))
 	case differingErr != nil:
 		return errors.Join(differingErr, t.describeStaleKeys())
 	case t.ambiguous != nil && t.options.Continues != "" && t.options.StaleKeys == StaleKeysDelete:

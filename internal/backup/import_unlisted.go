@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 )
 
@@ -24,13 +25,13 @@ func (t *targetCheck) checkUnlistedKey(name []byte, isInSource bool) {
 	}
 }
 
-// listUnlistedKeys returns the import's error.
-func (t *targetCheck) listUnlistedKeys() error {
-	for _, name := range t.unlistedNames {
-		if err := listEntry(t.options.Rejections, formatKeyLocation(name), errors.New("the source lacks it, and may have had it during a finished import")); err != nil {
+// listUnlistedKeys lists names, which are among keyCount keys, and returns the import's error.
+func listUnlistedKeys(output io.Writer, names []string, keyCount int) error {
+	for _, name := range names {
+		if err := listEntry(output, formatKeyLocation(name), errors.New("the source lacks it, and may have had it during a finished import")); err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("the cluster has %d keys that the source lacks, such as the listed ones, and --stale-keys delete cannot distinguish the keys of a finished import "+
-		"from those of clients; delete those that are stale and pass --stale-keys keep, or import into an empty cluster", t.unlistedCount)
+	return fmt.Errorf("the cluster has %d keys that the source lacks, such as the listed ones, and the import cannot distinguish the keys of a finished import "+
+		"from those of clients; delete those that are stale and pass --stale-keys keep, or import into an empty cluster", keyCount)
 }

@@ -70,6 +70,8 @@ type jobProgress struct {
 	HasFinishedPredecessor bool `json:"has_finished_predecessor,omitempty"`
 	// Location is that of an import's source.
 	Location string `json:"location,omitempty"`
+	// Follow is nil except in an unfinished following import.
+	Follow *followState `json:"follow,omitempty"`
 }
 
 // newJob returns a job that is not stored yet. The cluster's clock must be running.
@@ -105,6 +107,14 @@ func (j *job) getID() string { return fmt.Sprintf("%x", j.StartTime.UnixNano()) 
 
 // canExpire is false for a restore, because a restoring partition keeps its tokens.
 func (j *job) canExpire() bool { return j.name != restoreJobName }
+
+// getDeadlineCutoff returns the time in milliseconds at which an import judges the deadlines of its source. A following one ends no key.
+func (j *job) getDeadlineCutoff() int64 {
+	if j.Progress.Follow != nil {
+		return 0
+	}
+	return j.StartTime.UnixMilli()
+}
 
 // isAbandoned reports whether an earlier release has left the job unfinished.
 func (j *job) isAbandoned() bool {

@@ -71,7 +71,7 @@ func (l *jsonLine) parseContent() (valueType rowformat.ValueType, content []byte
 			return 0, nil, fmt.Errorf("members[%d]: %w", index, err)
 		}
 	}
-	return valueType, collection.EncodeMembers(valueType, members), checkMemberSizes(members)
+	return valueType, collection.EncodeMembers(valueType, members), collection.CheckMemberSizes(members)
 }
 
 func (m *jsonMember) parseMember(valueType rowformat.ValueType) (member collection.Member, err error) {
@@ -96,13 +96,4 @@ func parseScoredMember(name []byte, scoreText string) (collection.Member, error)
 		return collection.Member{}, fmt.Errorf("score %.64q is not a number", scoreText)
 	}
 	return collection.NewScoredMember(name, score), nil
-}
-
-func checkMemberSizes(members []collection.Member) error {
-	for _, member := range members {
-		if max(len(member.Name), len(member.Value)) > rowformat.MaxValueBytes {
-			return collection.ErrTooLarge
-		}
-	}
-	return nil
 }

@@ -70,7 +70,7 @@ func (s *redisServer) receiveMembers(ctx context.Context, valueType rowformat.Va
 		case cursor == 0 && len(members) == 0:
 			return nil, redis.Nil
 		case cursor == 0:
-			return collection.EncodeMembers(valueType, members), checkMemberSizes(members)
+			return collection.EncodeMembers(valueType, members), collection.CheckMemberSizes(members)
 		}
 		receiveReply = requestMembers(ctx, s, valueType, name, cursor)
 	}

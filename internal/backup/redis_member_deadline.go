@@ -10,12 +10,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/backup/rdb"
 	"github.com/vurelia/onetrip/internal/command/collection"
 )
 
 // This file finds the members of a hash or set that expire by themselves, which an import would make permanent.
 
-var errFieldDeadline = errors.New("a field of this hash has its own expiry, which Onetrip does not support")
+var errFieldDeadline = rdb.ErrFieldDeadline
 
 var errMemberDeadline = errors.New("a member of this set has its own expiry, which Onetrip does not support")
 

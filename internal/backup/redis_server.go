@@ -29,10 +29,15 @@ type redisServer struct {
 	lacksFieldDeadlineCommand, lacksMemberLifetimeCommand bool
 }
 
+// newRedisServer does not connect yet. The caller calls Close.
+func newRedisServer(options redis.Options, address string) *redisServer {
+	options.Addr, options.ReadTimeout, options.WriteTimeout, options.Protocol, options.DisableIdentity = address, redisTimeout, redisTimeout, 2, true
+	return &redisServer{Client: redis.NewClient(&options)}
+}
+
 // useRedisServer calls use with the server at address, and names that address in any error.
 func useRedisServer(ctx context.Context, options redis.Options, address string, use func(*redisServer) error) error {
-	options.Addr, options.ReadTimeout, options.WriteTimeout, options.Protocol, options.DisableIdentity = address, redisTimeout, redisTimeout, 2, true
-	s := &redisServer{Client: redis.NewClient(&options)}
+	s := newRedisServer(options, address)
 	defer func() { _ = s.Close() }()
 	err := s.updateInfo(s.InfoMap(ctx))
 	if err == nil {
@@ -98,8 +103,8 @@ func (s *redisServer) waitForPrimary(ctx context.Context, startOffset string, ti
 	return err
 }
 
-// findPrimaries returns the sorted addresses of a cluster's primaries, and a description of their slots.
-func (s *redisServer) findPrimaries(ctx context.Context) (addresses []string, slotOwners string, err error) {
+// findPrimaries describes the slots of each primary of a cluster, and the owners of all slots.
+func (s *redisServer) findPrimaries(ctx context.Context) (slotsByAddress map[string]string, slotOwners string, err error) {
 	ranges, err := s.ClusterSlots(ctx).Result() //nolint:staticcheck // Servers before version 7 lack CLUSTER SHARDS.
 	if err != nil {
 		return nil, "", err
@@ -107,20 +112,20 @@ func (s *redisServer) findPrimaries(ctx context.Context) (addresses []string, sl
 	slices.SortFunc(ranges, func(a, b redis.ClusterSlot) int { return cmp.Compare(a.Start, b.Start) })
 	ownHost, _, _ := net.SplitHostPort(s.Options().Addr)
 	var owners strings.Builder
-	slotCount := 0
+	slotsByAddress, slotCount := map[string]string{}, 0
 	for _, owned := range ranges {
 		address := owned.Nodes[0].Addr
 		if strings.HasPrefix(address, ":") { // By the protocol, an empty host is that of the answering node.
 			address = net.JoinHostPort(ownHost, address[1:])
 		}
-		addresses, slotCount = append(addresses, address), slotCount+owned.End-owned.Start+1
+		slotsByAddress[address] += fmt.Sprintf("%d-%d ", owned.Start, owned.End)
+		slotCount += owned.End - owned.Start + 1
 		fmt.Fprintf(&owners, "%d-%d=%s ", owned.Start, owned.End, owned.Nodes[0].ID)
 	}
 	if slotCount != slotmap.SlotCount {
 		return nil, "", fmt.Errorf("only %d of the Redis cluster's %d slots have a primary", slotCount, slotmap.SlotCount)
 	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses), owners.String(), nil
+	return slotsByAddress, owners.String(), nil
 }
 
 // checkSlotOwners returns an error unless a cluster node agrees with the description that findPrimaries returned

@@ -7,6 +7,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/backup/rdb"
 	"github.com/vurelia/onetrip/internal/command/collection"
 )
 
@@ -109,7 +110,7 @@ func (d *streamDecoder) decodeInfo(value any) (content collection.StreamContent)
 	fields := d.decodeMap(value)
 	content.LastID, content.MaxDeletedID = d.decodeID(fields["last-generated-id"]), d.decodeID(fields["max-deleted-entry-id"])
 	if d.decodeInteger(fields["iids-tracked"], 0) > 0 {
-		d.err = errors.New("it has records of IDMP, without which a repeated XADD would add its entry again; stop its producers, and wait for its idmp-duration")
+		d.err = rdb.ErrIdempotencyRecords
 	}
 	content.AddedCount = d.decodeInteger(fields["entries-added"], decodeAs[int64](d, fields["length"]))
 	content.Entries, content.Groups = d.decodeEntries(fields["entries"]), convertSlice(decodeAs[[]any](d, fields["groups"]), d.decodeGroup)

@@ -82,7 +82,7 @@ func splitIntoChunks(rows []rowformat.Row) (chunks []chunk) {
 
 // writeChunk stores a chunk at most once for write.ID, and returns the number of existing keys that were kept.
 func (c *cluster) writeChunk(ctx context.Context, write admin.RowWrite, written chunk) (keptCount int64, err error) {
-	write.FirstSlot, write.Speed = written.firstSlot, c.Speed
+	write.FirstSlot = written.firstSlot
 	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) (err error) {
 		keptCount, err = client.WriteRows(ctx, write, written.stream, activity)
 		return err
@@ -97,13 +97,14 @@ type uploader struct {
 	cluster  *cluster
 	mode     command.RowMode
 	fence    command.Fence
+	speed    float64
 	capacity int64
 	inFlight *semaphore.Weighted
 }
 
 func (c *cluster) newUploader(ctx context.Context, fence command.Fence, mode command.RowMode) *uploader {
 	capacity := min(int64(float64(c.target.PartitionCount*costPerPartition)*max(c.Speed, 1)), maxChunksInFlight*chunkCost)
-	u := &uploader{cluster: c, mode: mode, fence: fence, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
+	u := &uploader{cluster: c, mode: mode, fence: fence, speed: c.Speed, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
 	u.Group, u.ctx = errgroup.WithContext(ctx)
 	return u
 }
@@ -116,7 +117,7 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 	}
 	u.Go(func() error {
 		defer u.inFlight.Release(weight)
-		write := admin.RowWrite{ID: id, Mode: u.mode, RowConditions: written.RowConditions}
+		write := admin.RowWrite{ID: id, Mode: u.mode, RowConditions: written.RowConditions, Speed: u.speed}
 		write.Fence = u.fence
 		keptCount, err := u.cluster.writeChunk(u.ctx, write, written)
 		if err == nil {

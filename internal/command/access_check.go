@@ -152,7 +152,12 @@ func (l *accessLog) isRowDeclared(storageKey []byte, isDeclared func(order.KeyHa
 	case rowformat.RowPage:
 		isOwnerDeclared = l.generations[rowformat.Generation(storageKey[rowformat.SlotPrefixBytes:])]
 	default:
-		return isDeclared(order.HashKey(rowformat.ConvertToTokenKey(storageKey)))
+		if isDeclared(order.HashKey(rowformat.ConvertToTokenKey(storageKey))) {
+			return true
+		}
+		if isOwnerDeclared = rowformat.IsExpirySuspension(storageKey); !isOwnerDeclared { // Its writes are slot-wide.
+			return false
+		}
 	}
 	// A slot-wide proposal is ordered only against those that list its slot (rule 20).
 	slot := rowformat.DecodeSlot(storageKey)

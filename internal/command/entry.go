@@ -180,6 +180,9 @@ func (x *executor) loadEntry(key []byte) *entry {
 
 func (x *executor) applyExpiry(e *entry) *entry {
 	if e.IsExpired(x.now.earliest) {
+		if x.isExpirySuspended(e) {
+			return e
+		}
 		if x.isReading {
 			x.hasSeenExpired = x.hasSeenExpired || e.HasValue
 			e.ClearRecord()

@@ -26,7 +26,9 @@ func (e *entry) ReportDeadline(i *registry.Instruction) uint64 {
 
 func (e *entry) HasDeadline() bool { return e.Deadline != 0 && e.HasValue }
 
-func (e *entry) IsPastDeadline(i *registry.Instruction) bool { return expiresBy(i, e.executor.now) }
+func (e *entry) IsPastDeadline(i *registry.Instruction) bool {
+	return expiresBy(i, e.executor.now) && !e.executor.program.isReplay()
+}
 
 // expiresBy reports whether the instruction sets a deadline that is certainly not in the future.
 func expiresBy(i *registry.Instruction, now interval) bool {
@@ -41,7 +43,7 @@ func (e *entry) ApplyDeadlineOptions(i *registry.Instruction) {
 	case !e.HasValue:
 	case i.HasOption(registry.OptionPersist):
 		e.RemoveDeadline()
-	case expiresBy(i, x.now):
+	case e.IsPastDeadline(i):
 		x.expireImmediately(e)
 	case i.HasOption(registry.OptionExpiry):
 		x.setDeadline(e, i.GetDeadline(x.now.latest, x.now.unixOffset))
@@ -57,7 +59,7 @@ func (e *entry) ApplyDeadlineOptions(i *registry.Instruction) {
 func (e *entry) ApplyExpiry(i *registry.Instruction) bool {
 	x := e.executor
 	deadline, hasDeadline := i.GetDeadline(x.now.latest, x.now.unixOffset), e.Deadline != 0
-	if expiresBy(i, x.now) {
+	if e.IsPastDeadline(i) {
 		deadline = i.GetDeadline(x.now.earliest, x.now.unixOffset)
 	} else if e.HasValue && hasDeadline && i.HasOption(registry.OptionIfLater|registry.OptionIfEarlier) && !x.rules.isLegacy {
 		return x.applyConditionalDeadline(i, e)

@@ -310,7 +310,7 @@ func (x *executor) runInstructions() bool {
 	}
 	x.copiedBytes, x.scripts = 0, scriptTotals{}
 	x.reply.LimitsEmptyCount = x.isReading || x.GetClusterVersion() >= 2
-	hasCheck, failedIndex := false, -1
+	hasCheck, failedIndex := x.program.isReplay(), -1
 	for index := range x.program.instructions {
 		instruction := &x.program.instructions[index]
 		x.runInstruction(instruction)

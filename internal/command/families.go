@@ -92,7 +92,8 @@ var executorFamily = registry.Family{Opcodes: map[registry.Opcode]registry.Defin
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).runSettle),
 		Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionIfEarlier,
 	},
-	registry.OpcodeBindRefunds: {WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys | registry.TraitVariadic, Run: bindExecutor((*executor).bindRefunds)},
+	registry.OpcodeChangeOffset: {WordCount: 1, Traits: registry.TraitKeys, Options: offsetChangeOptions, Run: bindExecutor((*executor).changeOffset)},
+	registry.OpcodeBindRefunds:  {WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys | registry.TraitVariadic, Run: bindExecutor((*executor).bindRefunds)},
 	registry.OpcodeRemoveStaleRow: {
 		WordCount: 1, Traits: registry.TraitInternal | registry.TraitKeys, Run: bindExecutor((*executor).removeStaleRow), Options: registry.OptionAmount,
 	},

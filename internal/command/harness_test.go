@@ -58,7 +58,7 @@ func (s *guardedState) checkDeclared(storageKey []byte) {
 }
 
 func (s *guardedState) Get(storageKey []byte) ([]byte, bool) {
-	if storageKey[0] != 'b' { // Any proposal may read the token bound.
+	if storageKey[0] != 'b' && !rowformat.IsExpirySuspension(storageKey) { // Any proposal may read these, whose writes are global or slot-wide.
 		s.checkDeclared(storageKey)
 	}
 	s.fetched = append(s.fetched, string(storageKey))

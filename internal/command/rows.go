@@ -76,7 +76,9 @@ func CompileRows(rows []rowformat.Row, options RowOptions) (Operation, error) {
 	}
 	keys := compiled.hashClientKeys()
 	for _, row := range rows {
-		keys = row.AppendCollectionOwner(row.AppendPendingCounters(keys))
+		if keys = row.AppendCollectionOwner(row.AppendPendingCounters(keys)); options.Mode != RowModeCopy {
+			keys = appendSuspendedSlot(keys, row)
+		}
 	}
 	for _, listed := range conditions.CounterDeadlines {
 		keys = append(keys, order.HashKey(listed.Counter))

@@ -33,6 +33,16 @@ func serializeMember(c *codec.Coder, m *Member) {
 	codec.Bytes(c, &m.Value)
 }
 
+// CheckMemberSizes returns ErrTooLarge if no command could have stored one of members.
+func CheckMemberSizes(members []Member) error {
+	for _, member := range members {
+		if max(len(member.Name), len(member.Value)) > rowformat.MaxValueBytes {
+			return ErrTooLarge
+		}
+	}
+	return nil
+}
+
 // EncodeMembers reorders members. Except in a list, the last of those with one name wins.
 func EncodeMembers(valueType rowformat.ValueType, members []Member) MemberList {
 	if valueType != rowformat.TypeList {

@@ -44,6 +44,7 @@ const (
 	OpcodeSetNotifications // Words: the flags
 	OpcodeRemoveStaleRow   // Amount: the time of the key's row in the expiry index
 	OpcodeBindRefunds      // Words: a key, and counters of its refunds
+	OpcodeChangeOffset     // Amount, LowerBound, UpperBound, Expiry: the fields of a command.OffsetChange
 	OpcodeCount
 )
 

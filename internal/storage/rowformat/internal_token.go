@@ -15,6 +15,8 @@ const (
 	InternalBatch = "batch:" // makes a row write take effect at most once
 	InternalJob   = "job:"   // holds the progress of a restore or an import
 	InternalPause = "pause"  // excludes the keys of its slot from the sweep
+	// InternalSuspension keeps the keys of its slot beyond their deadlines, from cluster version 3 on.
+	InternalSuspension = "suspension"
 	// InternalNotifications holds the value of notify-keyspace-events, which a backup does have.
 	InternalNotifications = "notifications"
 )
@@ -74,6 +76,17 @@ func scanJobStates(scanner RowScanner, fromName, toName string) (states [][]byte
 // row is deleted or reaches its deadline. A command that accesses an expired key still removes it.
 func NewSweepPauseRow(slot uint16, deadlineMilliseconds int64) Row {
 	return NewInternalRow(slot, InternalPause, nil, deadlineMilliseconds)
+}
+
+// NewExpirySuspensionRow returns a row that keeps each key of slot with an absolute deadline from expiring, and pauses
+// the sweep there, until the row is deleted or reaches its own deadline.
+func NewExpirySuspensionRow(slot uint16, deadlineMilliseconds int64) Row {
+	return NewInternalRow(slot, InternalSuspension, nil, deadlineMilliseconds)
+}
+
+// IsExpirySuspension reports whether storageKey is that of a result of NewExpirySuspensionRow.
+func IsExpirySuspension(storageKey []byte) bool {
+	return IsInternalToken(storageKey) && string(storageKey[SlotPrefixBytes+len(InternalTokenPrefix):]) == InternalSuspension
 }
 
 // IsNotificationSetting reports whether the row is the internal token InternalNotifications.
