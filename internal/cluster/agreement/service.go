@@ -118,6 +118,12 @@ func (s *Service) AdoptMembership(next *membership.Membership) error {
 }
 
 func (s *Service) replaceView(previous *view.View, next *membership.Membership) error {
+	// An empty node that joins a converted cluster never waits for a conversion, and must refuse the earlier releases too (rule U4).
+	if previous.Membership.Version == 0 && s.Storage.GetLayoutVersion() != 0 && next.GetClusterVersion() < s.Views.GetClusterVersion(next) {
+		if err := s.Storage.FenceEarlierReleases(); err != nil {
+			return err
+		}
+	}
 	s.Vote.acceptor = paxos.Acceptor{}
 	if err := s.saveVote(next); err != nil {
 		return err

@@ -49,3 +49,12 @@ func (t *Transport) checkClusterVersions(request hello) error {
 	return fmt.Errorf("%w: node %q writes cluster version %d and supports %v; node %q writes %d and supports %v", ErrIncompatible,
 		request.fromName, dialer.getWritten(), dialer.Supported, request.toName, acceptor.getWritten(), acceptor.Supported)
 }
+
+// checkAcceptorVersion refuses an accepted link to a node whose cluster version is too old for the dialer. Release 0.5.0 accepts such a link.
+func checkAcceptorVersion(request hello, acceptorVersion formats.Cluster) error {
+	if request.isStream || request.clusterVersions.canServe(ClusterVersions{Active: acceptorVersion}) {
+		return nil
+	}
+	return fmt.Errorf("%w: node %q runs at cluster version %d, and node %q supports %v", ErrIncompatible,
+		request.toName, acceptorVersion, request.fromName, request.clusterVersions.Supported)
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"testing"
 
@@ -46,6 +47,21 @@ func TestLinkNeedsCommonClusterVersion(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Release 0.5.0 accepts every dialer whose formats it reads, also while it runs at cluster version 1.
+func TestDialerRefusesLinkToAcceptorAtClusterVersion1(t *testing.T) {
+	dialer := newTestNode(transporttest.NewNetwork(t, 2, 1, 0), 0)
+	runHandshakeWith := func(acceptorVersion formats.Cluster, isStream bool) error {
+		dialed, accepted := net.Pipe()
+		go func() { // The dialer gets the errors too.
+			_, _ = readHandshake(accepted)
+			_ = writeAnswer(accepted, handshakeAnswer{activeVersion: acceptorVersion})
+		}()
+		return dialer.sendHello(dialed, hello{isStream: isStream, clusterVersions: ClusterVersions{version.Range{Min: 2, Max: 3}, 2}})
+	}
+	testutil.RequireError(t, runHandshakeWith(1, false), "runs at cluster version 1")
+	testutil.RequireNoError(t, errors.Join(runHandshakeWith(1, true), runHandshakeWith(0, false), runHandshakeWith(2, false)))
 }
 
 func TestAnswerMayLackTheClusterVersionOrHaveAppendedFields(t *testing.T) {

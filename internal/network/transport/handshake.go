@@ -65,7 +65,7 @@ func decodeKnownFields[T any](payload []byte, serializeFields func(*codec.Coder,
 type handshakeAnswer struct {
 	// refusal is empty if the acceptor accepts the hello.
 	refusal string
-	// activeVersion is the acceptor's ClusterVersions.Active. It is zero in a refusal, and absent up to release 0.4.0. Only release 0.5.0 uses it.
+	// activeVersion is the acceptor's ClusterVersions.Active. It is zero in a refusal, and absent up to release 0.4.0.
 	activeVersion formats.Cluster
 }
 
@@ -174,7 +174,7 @@ func (t *Transport) sendHello(connection net.Conn, request hello) error {
 	if answer.refusal != "" {
 		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, answer.refusal)
 	}
-	return err
+	return errors.Join(err, checkAcceptorVersion(request, answer.activeVersion))
 }
 
 // answerHandshake identifies the dialer of an accepted connection, or sends it the reason for a refusal.

@@ -138,6 +138,12 @@ func TestClusterOfVersion1ContinuesAtVersion2OnceAMajorityIsUpgraded(t *testing.
 			t.Fatal("release 0.4.0 can open a data directory that has formats of cluster version 2")
 		}
 		upgradeNode(last)
+		added := p.AddMachine(2)
+		added.ClusterVersions = buildRange(formats.MaxCluster)
+		added.Start()
+		if testutil.RequireNoError(t, p.Reconfigure(t.Context())); !isFenced(added) {
+			t.Fatal("release 0.4.0 can open the data directory of a node that was added after the conversion")
+		}
 		testutil.RequireNoError(t, <-p.startFinalization(last))
 		p.requireClusterVersion(formats.MaxCluster, first, second, last)
 		p.waitForReply(last, "2", "GET", "sold")
