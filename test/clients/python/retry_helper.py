@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
-from unittest import mock
+from unittest import TestCase, mock
 
 import redis
 from onetrip_exec import Key, encode_commands
@@ -30,6 +30,13 @@ def check_retried_errors(run_with_retries: Helper) -> None:
         client = mock.Mock(**{"fcall.side_effect": [error, [98]]})
         replies = run_with_retries([client], ["DECRBY", Key("stock"), 2])
         assert replies == [98], f"the replies after {error!r} are {replies}, expected [98]"
+
+
+def check_raised_errors(run_with_retries: Helper) -> None:
+    for error in [exceptions.AuthenticationError("WRONGPASS"), exceptions.ResponseError("CHECKFAILED 0 stock")]:
+        client = mock.Mock(**{"fcall.side_effect": [error, [98]]})
+        with TestCase().assertRaises(type(error)):
+            run_with_retries([client], ["DECRBY", Key("stock"), 2])
 
 
 def time_increment(run_with_retries: Helper, sites: list[redis.Redis], key: Key, expected_value: int) -> float:
@@ -60,6 +67,7 @@ def main() -> None:
         check_failover(namespace["run_with_retries"], *sys.argv[1:])
     else:
         check_retried_errors(namespace["run_with_retries"])
+        check_raised_errors(namespace["run_with_retries"])
 
 
 main()
