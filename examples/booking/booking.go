@@ -4,6 +4,7 @@
 package booking
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -102,8 +103,9 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	return err
 }
 
+// getToken gives a hold without CreatedAt an age that exceeds every token retention.
 func (s Show) getToken(hold Hold) client.Token {
-	return client.Token{Key: s.GetAvailableKey(), ID: hold.ID, CreatedAt: hold.CreatedAt}
+	return client.Token{Key: s.GetAvailableKey(), ID: hold.ID, CreatedAt: cmp.Or(hold.CreatedAt, time.Unix(0, 0))}
 }
 
 // ResolveHold settles a PlaceHold that returned ErrUnknown, or whose caller crashed. It returns nil if

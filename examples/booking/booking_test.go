@@ -181,6 +181,12 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 			{0: sold, 1: sold, 2: sold, 3: sold, 4: held, 5: held, 6: held, 4999: held},
 		})
 	},
+	"a hold needs no CreatedAt": func(ctx context.Context, s testShow) {
+		hold := booking.Hold{ID: "order-1", Customer: "ann", Seats: []int{0}}
+		s.requireResult(s.ResolveHold(ctx, hold), booking.ErrForgotten)
+		s.requireResult(errors.Join(s.PlaceHold(ctx, hold, time.Hour), s.ResolveHold(ctx, hold)), nil)
+		s.requireCounters("[8 7 1]")
+	},
 	"a cart is held and sold as a whole": func(ctx context.Context, s testShow) {
 		other, wallet := s, "wallet:"+s.Name
 		other.Name += "/other"
