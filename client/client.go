@@ -41,8 +41,8 @@ type Options struct {
 	RetryTimeout time.Duration
 	// TokenPrefix starts the ID of each new token. A user with key patterns can resolve only an ID that matches them.
 	TokenPrefix string
-	// Redis has the login, TLS and pool settings. PoolSize bounds the concurrent calls at one node.
-	// The Client replaces the addresses, and the settings for retries, reloads and reads from replicas.
+	// Redis has the login, TLS and pool settings. PoolSize bounds the concurrent calls at one node, and ClusterStateReloadInterval
+	// defaults to 1 s. The Client replaces the addresses, and the settings for retries and reads from replicas.
 	Redis redis.ClusterOptions
 }
 

@@ -58,7 +58,7 @@ func newSite(addresses Site, template *redis.ClusterOptions) *site {
 // newClusterClient returns a client that sends each command once, so that its error describes every attempt.
 func newClusterClient(addresses []string, template *redis.ClusterOptions) *redis.ClusterClient {
 	options := *template
-	options.Addrs, options.ClusterStateReloadInterval = slices.Clone(addresses), time.Second
+	options.Addrs, options.ClusterStateReloadInterval = slices.Clone(addresses), cmp.Or(options.ClusterStateReloadInterval, time.Second)
 	options.MaxRedirects, options.MaxRetries, options.DialerRetries = -1, -1, 1
 	options.ReadOnly, options.RouteByLatency, options.RouteRandomly = false, false, false
 	options.PoolSize, options.ReadTimeout = cmp.Or(options.PoolSize, DefaultPoolSize), cmp.Or(options.ReadTimeout, readTimeout)

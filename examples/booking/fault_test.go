@@ -3,9 +3,11 @@ package booking_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 
 	"github.com/vurelia/onetrip/client"
 	"github.com/vurelia/onetrip/examples/booking"
+	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/testing/history"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
@@ -92,22 +96,36 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 	}
 }
 
-// The client knows only one site, so it must find the other node. topology is shown the same master as it.
+// The periodic reload is disabled in effect, and the client knows only one site. So only its reload after an error can leave the dead node.
 func TestClusterClientConfirmsHoldAfterItsMasterDies(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
-	nodes := cluster.GetFile().GetSiteNodes(cluster.GetFile().Sites[0])
-	addresses := []string{nodes[0].ClientAddress, nodes[1].ClientAddress}
-	topology := redis.NewClusterClient(&redis.ClusterOptions{Addrs: addresses})
-	t.Cleanup(func() { _ = topology.Close() })
-	shared := newClient(t, client.Options{Sites: []client.Site{{ClientAddresses: addresses}}})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	show, hold := booking.Show{Client: shared, Name: "failover", SeatCount: 10, CustomerLimit: 6}, booking.NewHold("ann", 1, 2)
-	testutil.RequireNoError(t, show.OpenSale(ctx, 10))
-	testutil.RequireNoError(t, show.PlaceHold(ctx, hold, time.Hour))
-	master, err := topology.MasterForKey(ctx, show.GetUnsoldKey())
-	testutil.RequireNoError(t, err)
-	masterIndex := slices.Index(addresses, master.Options().Addr)
-	cluster.ApplyFault("kill", fmt.Sprintf("%s/%d", cluster.GetFile().Sites[0], masterIndex))
-	testutil.RequireNoError(t, show.ConfirmHold(ctx, hold))
+	for _, usesShardAddresses := range []bool{false, true} {
+		t.Run(fmt.Sprint("shard addresses: ", usesShardAddresses), func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2, ShardTopology: config.ShardTopologyOwners})
+			nodes := cluster.GetFile().GetSiteNodes(cluster.GetFile().Sites[0])
+			site := client.Site{ClientAddresses: []string{nodes[0].ClientAddress, nodes[1].ClientAddress}}
+			if usesShardAddresses {
+				site.ShardAddresses = []string{nodes[0].ShardAddress, nodes[1].ShardAddress}
+			}
+			options := client.Options{Sites: []client.Site{site}, RetryTimeout: client.MaxRetryTimeout}
+			options.Redis.ClusterStateReloadInterval = time.Hour
+			// usedAddress is that of the latest transaction's connection.
+			var usedAddress atomic.Value
+			options.Redis.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+				connection, err := new(net.Dialer).DialContext(ctx, network, address)
+				return interceptedConnection{connection, func(connection net.Conn, request []byte) {
+					usedAddress.Store(address)
+					_, _ = connection.Write(request) // A failure shows in the next read.
+				}}, err
+			}
+			show, hold := booking.Show{Client: newClient(t, options), Name: "failover", SeatCount: 10, CustomerLimit: 6}, booking.NewHold("ann", 1, 2)
+			testutil.RequireNoError(t, show.OpenSale(t.Context(), 10))
+			testutil.RequireNoError(t, show.PlaceHold(t.Context(), hold, time.Hour))
+			masterIndex := slices.IndexFunc(nodes, func(node clusterfile.Node) bool {
+				return usedAddress.Load() == node.ClientAddress || usedAddress.Load() == node.ShardAddress
+			})
+			cluster.ApplyFault("kill", fmt.Sprintf("%s/%d", cluster.GetFile().Sites[0], masterIndex))
+			testutil.RequireNoError(t, show.ConfirmHold(t.Context(), hold))
+		})
+	}
 }

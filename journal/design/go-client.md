@@ -40,8 +40,8 @@ On ring7 with one node a site, a client in Tokyo with Singapore next took at mos
 | `booking.TestRecipes` | Its two kinds were go-redis's plain and cluster clients. They are now package `client` at client addresses, and at the owners. The cases are the same |
 | `booking.checkDuplicateOfRefusedPayment` | It records the request at the socket instead of wrapping `FCall` |
 | `booking.TestSevenSitesUnderFaults` | Each client has only its own site, so the test still rotates and resolves by itself |
-| `booking.TestClusterClientConfirmsHoldAfterItsMasterDies` | It could disable the periodic reload. The package always reloads each second, so the test no longer isolates the reload after an error |
-| `clients.TestResendIntoPartition` | `OpenSale` is canceled after 1 s of refusals instead of by a hook, and its error must also be an `UnknownOutcomeError` |
+| `booking.TestClusterClientConfirmsHoldAfterItsMasterDies` | It disables the package's periodic reload, at client and at shard addresses. [A review](../reviews/owners-go-client-and-version-3.md#changed-tests) restored that |
+| `clients.TestResendIntoPartition` | `OpenSale` is canceled after two refusals instead of by a hook, and its error must also be an `UnknownOutcomeError` |
 | `clients.TestDocumentedRetryHelperRepeatsAfterEachConnectionError` | The helper takes a list of clients |
 
 ## What remains

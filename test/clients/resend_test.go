@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -129,9 +130,12 @@ func TestResendIntoPartition(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	nodes := cluster.GetFile().Nodes
 	const openedSaleReply = "*2\r\n:1\r\n+OK\r\n"
-	var droppedCount atomic.Int32
+	var droppedCount, refusalCount atomic.Int32
 	committed, partitioned := make(chan struct{}, 2), make(chan struct{})
 	proxyAddress := startProxy(t, nodes[0].ClientAddress, func(reply []byte) bool {
+		if bytes.HasPrefix(reply, []byte("-NOQUORUM")) {
+			refusalCount.Add(1)
+		}
 		if resp.Type(reply[0]) != resp.TypeInteger && string(reply) != openedSaleReply || droppedCount.Add(1) > 2 {
 			return false
 		}
@@ -168,9 +172,11 @@ func TestResendIntoPartition(t *testing.T) {
 	if err := <-decrementResult; !regexp.MustCompile("^NOQUORUM .*this attempt.*RESOLVE").MatchString(fmt.Sprint(err)) {
 		t.Errorf("the resent ONCE gave error %v, expected a refusal of this attempt that names RESOLVE", err)
 	}
-	time.AfterFunc(time.Second, cancelOpen) // Its resends are refused meanwhile.
-	if err := <-openResult; !errors.Is(err, booking.ErrUnknown) || !errors.As(err, new(*onetrip.UnknownOutcomeError)) {
-		t.Errorf("OpenSale returned %v, expected ErrUnknown with an UnknownOutcomeError", err)
+	// One refusal was that of ONCE. The client has read the first of its own before it causes the second.
+	testutil.WaitUntil(t, "two resends of OpenSale are refused", func() bool { return refusalCount.Load() >= 3 })
+	cancelOpen()
+	if err := <-openResult; !errors.Is(err, booking.ErrUnknown) || !errors.As(err, new(*onetrip.UnknownOutcomeError)) || !strings.Contains(err.Error(), "NOQUORUM") {
+		t.Errorf("OpenSale returned %v, expected ErrUnknown with an UnknownOutcomeError whose cause is NOQUORUM", err)
 	}
 	testutil.WaitUntil(t, "the majority shows the open sale", func() bool { return remote.Get(t.Context(), show.GetUnsoldKey()).Val() == "8" })
 	expectResult(t, remote.Do(t.Context(), "RESOLVE", "stock", "token", 60), "[committed -2]")
