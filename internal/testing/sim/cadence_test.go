@@ -68,6 +68,19 @@ func TestLightLoadSendsRarelyAndStaysNearFloor(t *testing.T) {
 	}
 }
 
+func TestTrickleOfWritesCostsLittleMoreThanTheIdleInterval(t *testing.T) {
+	if result := measureCadence(t, 600, 1, 40*time.Second, 0); result.meanFloors > 1.06 || result.flushesPerSecond > 75 || result.syncsPerSecond > 45 {
+		t.Errorf("the result is %+v; expected at most 1.06 floors, 75 flushes/s and 45 syncs/s", result)
+	}
+}
+
+// A message that is later than announced makes its receiver ask for a relay, and sync every flush.
+func TestLongerIntervalIsAnnouncedBeforeItApplies(t *testing.T) {
+	if result := measureCadence(t, 600, 30, 5*time.Second, 0); result.syncsPerSecond > 55 {
+		t.Errorf("the result is %+v; expected at most 55 syncs/s", result)
+	}
+}
+
 func TestHalfOfTheFlushesOfALightLoadNeedNoSync(t *testing.T) {
 	if result := measureCadence(t, 600, 210, 3*time.Second, 0); result.meanFloors > 1.02 || result.syncsPerSecond > 160 {
 		t.Errorf("the result is %+v; expected at most 1.02 floors and 160 syncs/s", result)
