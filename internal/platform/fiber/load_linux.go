@@ -9,14 +9,16 @@ const (
 	// maxWakeDelay clips a late wake-up, so that one pause of an idle process does not count as load.
 	maxWakeDelay = 20 * PollInterval
 	// loadWindow is the least period over which the load is measured.
-	loadWindow = 250 * time.Millisecond
+	loadWindow = 90 * time.Millisecond
+	// loadMemory smooths the busy share, which would otherwise oscillate with the batching that it causes.
+	loadMemory = 250 * time.Millisecond
 )
 
 // loadMeter measures how much of the time the fibers run or wait for a processor.
 type loadMeter struct {
 	// idleTime is the time since windowStart in which the scheduler had nothing to do.
 	idleTime, windowStart time.Duration
-	busyShare             float64 // of the window that ended at windowStart
+	busyShare             float64 // as of windowStart
 }
 
 // addSleep follows a period from startTime to endTime in which no fiber ran, and which was due to end at wakeTime.
@@ -27,7 +29,8 @@ func (m *loadMeter) addSleep(startTime, wakeTime, endTime time.Duration) {
 
 func (m *loadMeter) measureBusyShare(now time.Duration) float64 {
 	if elapsed := now - m.windowStart; elapsed >= loadWindow {
-		*m = loadMeter{windowStart: now, busyShare: max(1-float64(m.idleTime)/float64(elapsed), 0)}
+		sample, weight := max(1-float64(m.idleTime)/float64(elapsed), 0), min(float64(elapsed)/float64(loadMemory), 1)
+		*m = loadMeter{windowStart: now, busyShare: m.busyShare + weight*(sample-m.busyShare)}
 	}
 	return m.busyShare
 }

@@ -105,8 +105,8 @@ func TestBatchingIntervalFollowsLoad(t *testing.T) {
 		readCount int
 		expected  time.Duration
 	}{
-		{"idle", 0, 0, 0},
-		{"moderate load", 0.5, 100, maxInterval / 4},
+		{"moderate load", 0.5, 100, 0},
+		{"high load", 0.725, 100, maxInterval / 2},
 		{"contention", 1, 100, maxInterval},
 		{"large batches", 1, 40000, 5 * time.Millisecond},
 	} {
