@@ -62,3 +62,5 @@ processor that completes the disk's writes, so spreading that work is the next t
 - Delivering delayed frames with slack at the next wake-up. It would speed up only the emulation: a real packet wakes its receiver.
 - Fewer searches by the planner. Noisy delays make it search again and again, which was 6% of the 245 nodes' CPU.
 - The runtime preempts the polling worker 50 times a second, and wakes another thread each time. I found no supported way to prevent that.
+
+The rule above was later replaced: see [the batching interval](batching-interval.md).
