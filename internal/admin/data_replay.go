@@ -17,6 +17,8 @@ type Replay struct {
 	Offsets []command.OffsetChange
 	// Requests are commands in the Redis protocol.
 	Requests []byte
+	// FollowsPrevious means that Offsets refuse the replay until the one before it in the request has taken effect.
+	FollowsPrevious bool
 }
 
 // ReplayResult answers a Replay.
@@ -26,6 +28,8 @@ type ReplayResult struct {
 	Error  string `json:"error,omitempty"`
 	// IsInvalid is set if a repetition would fail too.
 	IsInvalid bool `json:"is_invalid,omitempty"`
+	// IsSkipped means that the outcome is unknown, because a replay that this one follows has an Error.
+	IsSkipped bool `json:"is_skipped,omitempty"`
 }
 
 func serializeReplays(c *codec.Coder, replays *[]Replay) {
@@ -38,6 +42,7 @@ func serializeReplays(c *codec.Coder, replays *[]Replay) {
 			codec.Signed(c, &change.DeadlineMilliseconds, 0)
 		})
 		codec.Bytes(c, &replay.Requests)
+		codec.Flags(c, &replay.FollowsPrevious)
 	})
 }
 

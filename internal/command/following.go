@@ -25,8 +25,9 @@ const AnyOffset = -1
 // The reasons, besides ErrRunSuperseded, for which an OffsetChange refuses a replay.
 var (
 	// ErrOffsetPassed means that the replay has already taken effect.
-	ErrOffsetPassed   = errors.New("ERR the stored offset has passed this replay")
-	errOffsetMismatch = errors.New("ERR the stored offset is absent, or is not the one that precedes this replay")
+	ErrOffsetPassed = errors.New("ERR the stored offset has passed this replay")
+	// ErrOffsetMismatch means that an earlier replay has not.
+	ErrOffsetMismatch = errors.New("ERR the stored offset is absent, or is not the one that precedes this replay")
 )
 
 // OffsetChange reads and writes a position in a replication stream. That is stored as the watch marker of an absent
@@ -93,7 +94,7 @@ func (x *executor) changeOffset(i *registry.Instruction) {
 	case stored.generation == generation && stored.offset >= next:
 		refusal = ErrOffsetPassed
 	default:
-		refusal = errOffsetMismatch
+		refusal = ErrOffsetMismatch
 	}
 	if refusal != nil {
 		x.reply.WriteError(refusal)

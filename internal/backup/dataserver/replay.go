@@ -17,35 +17,64 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
-// replayRetryDelay is short, because a following import must stay within a second of its source.
-const replayRetryDelay = 50 * time.Millisecond
+const (
+	// replayRetryDelay is short, because a following import must stay within a second of its source.
+	replayRetryDelay = 50 * time.Millisecond
+	// maxPipelinedReplays bounds those of one chain that are submitted together.
+	maxPipelinedReplays = 128
+)
 
 // RunReplays implements admin.DataServer. It has no pacer, since the source of the import sets the rate.
 func (s *Server) RunReplays(ctx context.Context, replays []admin.Replay) []admin.ReplayResult {
 	results := make([]admin.ReplayResult, len(replays))
 	var group sync.WaitGroup
-	for index, replay := range replays {
-		group.Go(func() {
-			for deadline := time.Now().Add(rowRetryTimeout); ; {
-				result := s.runReplay(replay)
-				if results[index] = result; result.Error == "" || result.IsInvalid || time.Now().After(deadline) || timer.SleepFor(ctx, replayRetryDelay) != nil {
-					return
-				}
-			}
-		})
+	for index, chainStart := 1, 0; index <= len(replays); index++ {
+		if index == len(replays) || !replays[index].FollowsPrevious {
+			chain, chainResults := replays[chainStart:index], results[chainStart:index]
+			group.Go(func() { s.runChain(ctx, chain, chainResults) })
+			chainStart = index
+		}
 	}
 	group.Wait()
 	return results
 }
 
-func (s *Server) runReplay(replay admin.Replay) admin.ReplayResult {
-	compiled, err := compileReplay(replay, command.Options{ClusterVersion: s.Views.ClusterVersion})
-	if err != nil {
-		return convertReplayError(err.Error())
+// runChain repeats the replays from the first that has failed, until that has failed for rowRetryTimeout.
+func (s *Server) runChain(ctx context.Context, chain []admin.Replay, results []admin.ReplayResult) {
+	for deadline := time.Now().Add(rowRetryTimeout); len(chain) > 0; {
+		count := min(len(chain), maxPipelinedReplays)
+		s.submitReplays(chain[:count], results)
+		if failedIndex := slices.IndexFunc(results[:count], func(r admin.ReplayResult) bool { return r.Error != "" }); failedIndex != 0 {
+			if failedIndex > 0 { // It may have overtaken its predecessor, so only its next result counts.
+				count = failedIndex
+			}
+			chain, results, deadline = chain[count:], results[count:], time.Now().Add(rowRetryTimeout)
+		} else if results[0].IsInvalid || time.Now().After(deadline) || timer.SleepFor(ctx, replayRetryDelay) != nil {
+			for index := 1; index < len(results); index++ {
+				results[index] = admin.ReplayResult{IsSkipped: true}
+			}
+			return
+		}
 	}
-	results := make(chan admin.ReplayResult, 1)
-	s.Router.Submit(rand.Uint64(), compiled, func(reply []byte) { results <- parseReplayReply(reply) })
-	return <-results
+}
+
+// submitReplays sends replays as one client's pipeline, so that they share a round trip.
+func (s *Server) submitReplays(replays []admin.Replay, results []admin.ReplayResult) {
+	var answers sync.WaitGroup
+	defer answers.Wait()
+	sessionNumber := rand.Uint64() // It belongs to no client connection.
+	for index, replay := range replays {
+		compiled, err := compileReplay(replay, command.Options{ClusterVersion: s.Views.ClusterVersion})
+		if err != nil {
+			results[index] = convertReplayError(err.Error())
+			return
+		}
+		answers.Add(1)
+		s.Router.Submit(sessionNumber, compiled, func(reply []byte) {
+			results[index] = parseReplayReply(reply)
+			answers.Done()
+		})
+	}
 }
 
 func compileReplay(replay admin.Replay, options command.Options) (command.Operation, error) {

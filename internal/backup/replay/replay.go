@@ -3,7 +3,8 @@
 //
 // A transaction belongs to the lane of its first key's slot. The cluster stores for each lane the offset of the
 // last transaction that it has applied, and advances that with the transaction's writes. Lanes run concurrently, except
-// those that share a key in the same round. A round ends before the next one starts.
+// those that share a key in the same round, which form one chain. The replays of a chain are pipelined: each requires
+// an offset that its predecessor stores. A round ends before the next one starts.
 package replay
 
 import (
@@ -23,12 +24,11 @@ const (
 	// laneCount and the lanes' key names are part of the format of an unfinished import. Most lanes lie within one partition.
 	laneCount = 64
 	laneSlots = slotmap.SlotCount / laneCount
-	// One replay has several transactions only within these bounds, which are well below those of a MULTI.
-	maxReplayKeys  = command.MaxTransactionKeys / 2
-	maxReplayBytes = 512 << 10
+	// maxReplayBytes bounds a replay of several transactions. A larger payload would need another round trip to be spread.
+	maxReplayBytes = 16 << 10
 )
 
-// Sender runs replays concurrently, and repeats each until it has succeeded, or has an error with IsInvalid.
+// Sender runs replays concurrently, and repeats each until it has succeeded, is skipped, or has an error with IsInvalid.
 type Sender func(ctx context.Context, replays []admin.Replay) ([]admin.ReplayResult, error)
 
 // Replayer holds the lanes of one stream.
@@ -77,11 +77,22 @@ func (r *Replayer) GetOffsetRange() (lowest, highest int64) {
 	return slices.Min(r.offsets[:]), slices.Max(r.offsets[:])
 }
 
-// chain has the transactions of a round that must run in order.
+// batch has the transactions of one replay. It may be divided, but never joined with another, so that a delayed
+// replay has either all or none of the transactions of each later one.
+type batch []*replication.Transaction
+
+// chain has the batches of a round that must run in order.
 type chain struct {
-	transactions []*replication.Transaction
-	// maxCount bounds the transactions of its next replay, and sentCount is the number in the last one.
-	maxCount, sentCount int
+	batches []batch
+	// lastByteCount is the size of the last batch, while buildChains runs.
+	lastByteCount int
+}
+
+func (c *chain) addTransaction(t *replication.Transaction) {
+	if c.lastByteCount += len(t.Requests); len(c.batches) == 0 || c.lastByteCount > maxReplayBytes {
+		c.batches, c.lastByteCount = append(c.batches, nil), len(t.Requests)
+	}
+	c.batches[len(c.batches)-1] = append(c.batches[len(c.batches)-1], t)
 }
 
 func getLane(t *replication.Transaction) int { return int(t.Slot / laneSlots) }
@@ -89,18 +100,19 @@ func getLane(t *replication.Transaction) int { return int(t.Slot / laneSlots) }
 // ApplyRound returns once transactions have taken effect. They must have writes, and follow those of the previous round.
 func (r *Replayer) ApplyRound(ctx context.Context, transactions []replication.Transaction) error {
 	for chains := r.buildChains(transactions); len(chains) > 0; {
-		replays := make([]admin.Replay, len(chains))
-		for index, c := range chains {
-			replays[index] = r.buildReplay(c)
+		var replays []admin.Replay
+		for _, c := range chains {
+			replays = r.appendReplays(replays, c)
 		}
 		results, err := r.sendReplays(ctx, replays)
 		for index := 0; index < len(chains) && err == nil; index++ {
-			err = r.advanceChain(chains[index], results[index])
+			count := len(chains[index].batches)
+			err, results = r.advanceChain(chains[index], results[:count]), results[count:]
 		}
 		if err != nil {
 			return err
 		}
-		chains = slices.DeleteFunc(chains, func(c *chain) bool { return len(c.transactions) == 0 })
+		chains = slices.DeleteFunc(chains, func(c *chain) bool { return len(c.batches) == 0 })
 	}
 	return nil
 }
@@ -131,48 +143,52 @@ func (r *Replayer) buildChains(transactions []replication.Transaction) []*chain 
 		if t := &transactions[index]; t.End.Offset > r.offsets[getLane(t)] {
 			c := &chains[chainIndexes[getLane(t)]]
 			if *c == nil {
-				*c = &chain{maxCount: len(transactions)}
+				*c = new(chain)
 			}
-			(*c).transactions = append((*c).transactions, t)
+			(*c).addTransaction(t)
 		}
 	}
 	return slices.DeleteFunc(chains, func(c *chain) bool { return c == nil })
 }
 
-// buildReplay sets c.sentCount.
-func (r *Replayer) buildReplay(c *chain) (replay admin.Replay) {
-	nextOffsets, keyCount := r.offsets, 0
-	c.sentCount = 0
-	for _, t := range c.transactions[:min(len(c.transactions), c.maxCount)] {
-		if keyCount += len(t.Keys); c.sentCount > 0 && (keyCount > maxReplayKeys || len(replay.Requests)+len(t.Requests) > maxReplayBytes) {
-			break
+// appendReplays appends one replay for each batch of c.
+func (r *Replayer) appendReplays(replays []admin.Replay, c *chain) []admin.Replay {
+	offsets, previousLane := r.offsets, -1
+	for _, transactions := range c.batches {
+		replay, nextOffsets := admin.Replay{FollowsPrevious: previousLane >= 0}, offsets
+		for _, t := range transactions {
+			replay.Requests, nextOffsets[getLane(t)] = append(replay.Requests, t.Requests...), t.End.Offset
 		}
-		replay.Requests, nextOffsets[getLane(t)] = append(replay.Requests, t.Requests...), t.End.Offset
-		c.sentCount++
-	}
-	for lane, next := range nextOffsets {
-		if next != r.offsets[lane] {
-			replay.Offsets = append(replay.Offsets, r.newOffsetChange(lane, r.offsets[lane], next))
+		for lane, next := range nextOffsets {
+			if next != offsets[lane] || lane == previousLane {
+				replay.Offsets = append(replay.Offsets, r.newOffsetChange(lane, offsets[lane], next))
+			}
 		}
+		replays, offsets, previousLane = append(replays, replay), nextOffsets, getLane(transactions[0])
 	}
-	return replay
+	return replays
 }
 
-// advanceChain halves a replay that was refused, since it may exceed a limit that each of its transactions keeps.
-func (r *Replayer) advanceChain(c *chain, result admin.ReplayResult) error {
-	if result.Error == "" {
-		for _, t := range c.transactions[:c.sentCount] {
-			r.offsets[getLane(t)] = t.End.Offset
+// advanceChain halves a batch that was refused, since it may exceed a limit that each of its transactions keeps.
+func (r *Replayer) advanceChain(c *chain, results []admin.ReplayResult) error {
+	for _, result := range results {
+		first := c.batches[0]
+		switch {
+		case result.IsSkipped:
+			return nil
+		case result.Error == "":
+			for _, t := range first {
+				r.offsets[getLane(t)] = t.End.Offset
+			}
+			c.batches = c.batches[1:]
+		case result.Error == command.ErrRunSuperseded.Error():
+			return command.ErrRunSuperseded
+		case len(first) == 1:
+			return fmt.Errorf("%w: %s: %s", replication.ErrUnsupported, first[0].Describe(), result.Error)
+		default:
+			c.batches = slices.Replace(c.batches, 0, 1, first[:len(first)/2], first[len(first)/2:])
+			return nil
 		}
-		c.transactions = c.transactions[c.sentCount:]
-		return nil
 	}
-	switch err := convertError(result); {
-	case errors.Is(err, command.ErrRunSuperseded):
-		return err
-	case c.sentCount == 1:
-		return fmt.Errorf("%w: %s: %w", replication.ErrUnsupported, c.transactions[0].Describe(), err)
-	}
-	c.maxCount = c.sentCount / 2
 	return nil
 }

@@ -27,15 +27,17 @@ type modelCluster struct {
 }
 
 func (m *modelCluster) sendReplays(_ context.Context, replays []admin.Replay) ([]admin.ReplayResult, error) {
-	const maxTransactionCount = 9
+	const maxTransactionCount = 3
 	results := make([]admin.ReplayResult, len(replays))
 	for _, index := range m.random.Perm(len(replays)) {
 		replay := replays[index]
 		switch first := replay.Offsets[0]; {
 		case first.Previous == command.AnyOffset:
 			results[index].Offset = m.offsets[string(first.Key)]
-		case m.random.IntN(40) == 0:
+		case m.random.IntN(100) == 0:
 			return nil, errKilled
+		case m.isRefused(replay):
+			results[index].IsSkipped = true
 		case len(replay.Requests) > maxTransactionCount:
 			results[index] = admin.ReplayResult{Error: "ERR a limit", IsInvalid: true}
 		default:
@@ -45,11 +47,16 @@ func (m *modelCluster) sendReplays(_ context.Context, replays []admin.Replay) ([
 	return results, nil
 }
 
+func (m *modelCluster) isRefused(replay admin.Replay) bool {
+	isRefused := slices.ContainsFunc(replay.Offsets, func(change command.OffsetChange) bool { return m.offsets[string(change.Key)] != change.Previous })
+	if isRefused && !replay.FollowsPrevious {
+		m.t.Fatalf("the first replay of a chain has the offset changes %v, and the cluster has %v", replay.Offsets, m.offsets)
+	}
+	return isRefused
+}
+
 func (m *modelCluster) applyReplay(replay admin.Replay) {
 	for _, change := range replay.Offsets {
-		if stored := m.offsets[string(change.Key)]; stored != change.Previous {
-			m.t.Fatalf("a replay expects the offset %d, and the cluster has %d", change.Previous, stored)
-		}
 		m.offsets[string(change.Key)] = change.Next
 	}
 	for _, index := range replay.Requests {
