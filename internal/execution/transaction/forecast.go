@@ -20,10 +20,12 @@ type forecastSchedule struct {
 	hasNewInput bool
 	// isUrgent is set once a candidate has got its verdict only when it led its queues, or the forecast has not run.
 	isUrgent bool
+	// isTruncated is set if the replica has declined a candidate. The later ones are then no reason for a forecast.
+	isTruncated bool
 }
 
 // ListForecastCandidates returns, in position order, the subtransactions that may publish a verdict although they do not lead their queues.
-// All their earlier proposals are committed or aborted. It returns none unless a forecast is due.
+// All their earlier proposals are committed or aborted. It returns none unless a forecast is due, and so never twice without a change.
 func (x *Exchange) ListForecastCandidates() iter.Seq[*Subtransaction] {
 	return func(yield func(*Subtransaction) bool) {
 		if !x.usesVerdicts || !x.isForecastDue(x.host.GetFrontier(), order.MaxTimestamp) {
@@ -34,9 +36,9 @@ func (x *Exchange) ListForecastCandidates() iter.Seq[*Subtransaction] {
 		if !x.isForecastDue(decided, fixed) {
 			return
 		}
-		x.schedule.hasNewInput, x.schedule.isUrgent = false, false
+		x.schedule = forecastSchedule{unfinishedCount: x.schedule.unfinishedCount}
 		for s := range x.table.listCandidates(decided, fixed) {
-			if !yield(s) {
+			if x.schedule.isTruncated = !yield(s); x.schedule.isTruncated {
 				return
 			}
 			if !s.wasCandidate {
@@ -53,7 +55,7 @@ func (x *Exchange) isForecastDue(through order.Position, maxTimestamp order.Time
 		if !s.wasCandidate {
 			newCount++
 		}
-		if schedule.isUrgent || (newCount > 0 || schedule.hasNewInput) && schedule.unfinishedCount <= smallForecastCount+newCount {
+		if schedule.isUrgent || (newCount > 0 && !schedule.isTruncated || schedule.hasNewInput) && schedule.unfinishedCount <= smallForecastCount+newCount {
 			return true
 		}
 	}
