@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A backlog delay above maxBacklogDelay is no passing burst, and flow control then starts no operation.
+	// Flow control soon starts no operation above maxBacklogDelay. A backlog that still grows there starts a redirection at once.
 	maxBacklogDelay = 500 * time.Millisecond
 	// maxSampleDuration keeps a pause of the process from counting as a long series of samples.
 	maxSampleDuration = 50 * time.Millisecond
@@ -31,9 +31,11 @@ const (
 //  2. forgoneSaving, in square seconds, is not negative, and is zero while the replica redirects.
 type Redirector struct {
 	updateTime, startTime, endTime time.Duration
-	holdDuration                   time.Duration
-	forgoneSaving                  float64
-	isEnding                       bool // the redirection is not extended, because the majority has needed the replica
+	// peakBacklogDelay is the highest since the backlog delay was last below maxBacklogDelay.
+	peakBacklogDelay time.Duration
+	holdDuration     time.Duration
+	forgoneSaving    float64
+	isEnding         bool // the redirection is not extended, because the majority has needed the replica
 }
 
 // IsRedirecting reports whether the replica's clients should use another site.
@@ -57,6 +59,10 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 	r.updateTime = now
 	stallDelay, remoteDelay, hasDestination := view.compareRoutes()
 	localDelay := view.Self.BacklogDelay + stallDelay
+	isBacklogGrowing := view.Self.BacklogDelay > max(maxBacklogDelay, r.peakBacklogDelay)
+	if isBacklogGrowing || view.Self.BacklogDelay < maxBacklogDelay {
+		r.peakBacklogDelay = view.Self.BacklogDelay
+	}
 	switch {
 	case wasRedirecting && (r.isEnding || view.isNeeded()):
 		r.endTime, r.isEnding = min(r.endTime, now+MaxCloseLead), true
@@ -68,7 +74,7 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 		// The saving so far must exceed what a redirection costs if the slowness ends at once. Stalls have already recurred.
 		r.forgoneSaving = max(r.forgoneSaving+(localDelay-remoteDelay).Seconds()*elapsed.Seconds(), 0)
 		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() ||
-			view.Self.BacklogDelay > max(maxBacklogDelay, remoteDelay) || 2*stallDelay > 3*remoteDelay {
+			isBacklogGrowing && view.Self.BacklogDelay > remoteDelay || 2*stallDelay > 3*remoteDelay {
 			r.startRedirection(now, view.IsVoter)
 		}
 	default:

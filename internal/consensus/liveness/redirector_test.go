@@ -94,6 +94,18 @@ func TestOnlyALastingOrLongBacklogMovesClients(t *testing.T) {
 	}
 }
 
+func TestLastReplicaToDrainACommonBacklogMovesNoClient(t *testing.T) {
+	p := newPartition(7)
+	for delay := 800 * millisecond; delay > 0; delay -= 25 * millisecond {
+		for index := range p.voters {
+			p.voters[index].BacklogDelay, p.voters[index].IsCongested = max(2*delay-time.Second, 0), true
+		}
+		if p.voters[0].BacklogDelay = delay; p.runFor(25*millisecond) != 0 {
+			t.Fatalf("a replica redirects at a falling backlog delay of %v", delay)
+		}
+	}
+}
+
 func TestMajorityServesAfterAnyChange(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for _, siteCount := range []int{3, 5, 7} {
