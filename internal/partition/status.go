@@ -35,7 +35,9 @@ func (p *Partition) publishServing() {
 	isUnhealthy := p.checkHealthConditions()
 	canServe := (p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy
 	isRedirecting := canServe && p.replica.IsRedirecting()
-	if p.isRedirecting.Swap(isRedirecting) != isRedirecting {
+	p.isRedirecting.Store(isRedirecting)
+	if p.hasLoggedRedirection != p.replica.IsRedirecting() && (canServe || p.hasLoggedRedirection) { // A slow replica often loses its majority for a moment.
+		p.hasLoggedRedirection = isRedirecting
 		p.options.Logger.Warn("a voter redirects its clients while its processor or disk is far slower than its peers'", "is_redirecting", isRedirecting)
 	}
 	p.isServing.Store(canServe && !isRedirecting)

@@ -29,7 +29,18 @@ a pinned preset needs it and it stalls, or its unexecuted proposals outgrow its 
 Most figures are from the node simulation: ring7, the booking load, one core a node at four times the standard costs, 12 s of which the first 4 are not counted, and one seed.
 Stalls have a mean of 20 ms. Pairs are the writes' mean / p99 in floors. A simulated node's front end shares that core, so it overstates what a slow node adds to forwarded commands.
 
-RESULTS
+| Case | 06045ccd | Now, with the [window](flow-control.md) |
+| --- | --- | --- |
+| No fault, 0.05 shares | 1.04 / 1.23 | 1.04 / 1.23 |
+| Three nodes stalled for 50, 25 and 10%, 0.07 shares | 1.48 / 3.18 | 1.40 / 3.23 |
+| The same at 0.1 shares | 1.70 / 4.43, two learners | 1.51 / 3.77 |
+| The same at 0.25 shares, an overload, for 8 s | 2.27 / 5.42 for 18,777 writes | 2.25 / 5.55 for as many |
+| One processor 3.5 times slower | 1.23 / 2.18; the others up to 1.25 | 1.19 / 2.41; the others up to 1.07 |
+| The same with three sites | 35,165 refused, 15,059 of them elsewhere | None refused; 7.7 floors at that site |
+| Five sites of three nodes, three stalled, a tenth of carts | 1.57 / 5.48 | 1.47 / 4.64 |
+| Three sites of three nodes, one stalled at each, with carts | 2.75 / 12.0 | 2.58 / 9.57, one refused |
+
+So the mean gains, and the p99 mostly does not: it is that of the slow site's own clients, whose node still forwards their commands.
 
 ## Each change by itself
 

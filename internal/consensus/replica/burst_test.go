@@ -61,3 +61,20 @@ func TestLateFlushProposesTheWholeSendBudget(t *testing.T) {
 		t.Errorf("the late flush has %d proposals, expected %d", count, requestCount)
 	}
 }
+
+// A link's budget follows its recent rate, and only the link to the delegate carries the site's proposals.
+func TestIdleLinksDoNotLimitTheRequestsForADelegate(t *testing.T) {
+	const delegate, delegateBudget = 1, 1 << 20
+	r := newSingaporeReplica(t, 7, 0)
+	r.getSendBudget = func(knowledge.Site) int { return 0 } // The peers have the budgets of the last flush.
+	for site := range r.peers {
+		r.peers[site].linkBudget = minIssueBudget
+	}
+	r.peers[delegate].linkBudget = delegateBudget
+	for origin, expected := range map[knowledge.Site]int{r.site: minIssueBudget, delegate: delegateBudget / burstBudgetDivisor} {
+		r.epochs.getLatest().getStream(r.site, mainLane).origin = origin
+		if budget := r.getIssueBudget(true); budget != expected {
+			t.Errorf("with origin %d the budget is %d; expected %d", origin, budget, expected)
+		}
+	}
+}

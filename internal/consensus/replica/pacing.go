@@ -25,6 +25,8 @@ func (r *Replica) getIssueBudget(isForRequests bool) int {
 	if r.getSendBudget == nil {
 		return highestBudget
 	}
+	latest := r.epochs.getLatest()
+	hasDelegate := latest != nil && latest.getStream(r.site, mainLane).origin != r.site
 	return -findLimitingLoad(r, -highestBudget, func(site knowledge.Site, isDelegate bool) int {
 		p := &r.peers[site]
 		if p.sendDelay > MaxLinkDelay || isForRequests && isDelegate && p.header.sendDelay > MaxLinkDelay {
@@ -32,6 +34,9 @@ func (r *Replica) getIssueBudget(isForRequests bool) int {
 		}
 		if r.isLinkFull(site) || isForRequests && r.hasUsedDelegateShare(site) {
 			return 0
+		}
+		if isForRequests && hasDelegate && !isDelegate { // The budget of a link that carries no proposals never grows.
+			return -highestBudget
 		}
 		if isForRequests {
 			return -max(int(r.computeBudgetFraction()*float64(p.linkBudget)), minIssueBudget)
