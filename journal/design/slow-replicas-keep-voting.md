@@ -83,6 +83,7 @@ The long failovers beside stalled nodes were not caused by the stalls. Those mak
 | `sim.TestStallingReplicaBecomesLearnerUnderAuto`, `TestMostlyStalledReplica…`, `TestSiteWithLongPauses…`, `TestSlowCoordinator…` | Expect a redirection, or another coordinator, instead of a learner. `submitReadsAndWrites` skips a redirecting site, as a router does |
 | `nodesim.TestStarvedReplicaThatHasLostItsVoteBecomesLearner` | `…DelaysNoOtherSite`: it does not vote again, and no write elsewhere exceeds 400 ms |
 | `nodesim.TestPausedSiteCatchesUpUnderOverload` | `TestPausedSiteVotesAgainUnderOverload`. It allows 12 s instead of 20 for the vote, **but readiness only 5 s after the overload**: no capacity is reserved for a catch-up any more |
+| `sim.TestStalledEpochOfRestartedVotersIsSealedEarly` | Has a second case, and a limit of 480 ms instead of 600, since the faster failover let its mutant pass |
 | The two tests of `nodesim/fallback_pause_test.go` | The other sites are farther, so that every session still uses the paused one |
 | `promises`: the coverage of `starved-overload` | Counts a redirection too |
 | `router`: three tests whose replica returned a refusal's text without its reason | Use the typed replies of package `operation` |

@@ -33,17 +33,19 @@ func TestEpochOfRestartedVoterIsSealedEarly(t *testing.T) {
 func TestStalledEpochOfRestartedVotersIsSealedEarly(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	const latencyLimit = 600 * time.Millisecond
-	s, restarted := script{startRing(t, synthesis.AdvanceClose), t}, knowledge.NewSiteSet(4, 5, 6)
-	var operations []*Operation
-	for _, uptime := range []time.Duration{400 * time.Millisecond, time.Second} {
-		for site := range restarted.All() {
-			s.nodes[site].Crash(false)
-			s.nodes[site].Start()
+	const latencyLimit = 480 * time.Millisecond
+	for _, firstUptime := range []time.Duration{400 * time.Millisecond, 550 * time.Millisecond} {
+		s, restarted := script{startRing(t, synthesis.AdvanceClose), t}, knowledge.NewSiteSet(4, 5, 6)
+		var operations []*Operation
+		for _, uptime := range []time.Duration{firstUptime, time.Second} {
+			for site := range restarted.All() {
+				s.nodes[site].Crash(false)
+				s.nodes[site].Start()
+			}
+			operations = append(operations, s.runLoad(s.GetSites()&^restarted, uptime)...)
 		}
-		operations = append(operations, s.runLoad(s.GetSites()&^restarted, uptime)...)
-	}
-	if _, highest := getLatencies(t, s.Cluster, operations); highest > latencyLimit {
-		t.Errorf("the slowest operation takes %v; expected at most %v", highest, latencyLimit)
+		if _, highest := getLatencies(t, s.Cluster, operations); highest > latencyLimit {
+			t.Errorf("the slowest operation takes %v; expected at most %v", highest, latencyLimit)
+		}
 	}
 }
