@@ -33,6 +33,7 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 	}
 	var key []byte
 	for index := range writes {
+		t.index.prefetchShard(xxhash.Sum64String(writes[min(index+2*prefetchDistance, len(writes)-1)].Key))
 		t.index.prefetchHash(xxhash.Sum64String(writes[min(index+prefetchDistance, len(writes)-1)].Key))
 		write := &writes[index]
 		key = append(key[:0], write.Key...)

@@ -95,6 +95,12 @@ func (s *shard) insertEntry(e entry) {
 	}
 }
 
+// prefetchShard precedes prefetchHash, whose lock would otherwise wait for the shard's own cache lines.
+func (x *index) prefetchShard(hash uint64) {
+	shardIndex, _ := x.splitHash(hash)
+	cacheline.Prefetch(&x.shards[shardIndex])
+}
+
 func (x *index) prefetchHash(hash uint64) {
 	s, fingerprint := x.lockShard(hash)
 	const probedCount = 12
@@ -123,6 +129,7 @@ func (x *index) findGroups(hash uint64, canReadFile bool) (numbers []groupNumber
 
 func (x *index) insertHashes(hashes []uint64, number groupNumber) {
 	for hashIndex, hash := range hashes {
+		x.prefetchShard(hashes[min(hashIndex+2*prefetchDistance, len(hashes)-1)])
 		x.prefetchHash(hashes[min(hashIndex+prefetchDistance, len(hashes)-1)])
 		s, fingerprint := x.lockShard(hash)
 		x.growShard(s, 1)

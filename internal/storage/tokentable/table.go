@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
 
@@ -101,8 +102,19 @@ func (t *Table) countRecords() (recordCount uint64) {
 	return recordCount
 }
 
-// PrefetchKey starts to load the part of the index for key into the processor's cache.
-func (t *Table) PrefetchKey(key []byte) { t.index.prefetchHash(xxhash.Sum64(key)) }
+// PrefetchRows starts to load the parts of the index for rows into the processor's cache.
+func (t *Table) PrefetchRows(rows []*rowkey.Lookup) {
+	var hashes [4 * prefetchDistance]uint64
+	for group := range slices.Chunk(rows, len(hashes)) {
+		for index, row := range group {
+			hashes[index] = xxhash.Sum64(row.Key)
+			t.index.prefetchShard(hashes[index])
+		}
+		for _, hash := range hashes[:len(group)] {
+			t.index.prefetchHash(hash)
+		}
+	}
+}
 
 // GetResident is Get without I/O. If isKnown is false, the caller must use Get.
 func (t *Table) GetResident(key []byte) (value []byte, isKnown bool) {
