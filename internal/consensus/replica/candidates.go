@@ -43,7 +43,7 @@ func (r *Replica) findDelay(p *proposal) delayScope {
 	switch {
 	case r.scheduler.FollowsGlobalProposal(p.getPosition()) || r.wouldOverfillJournal(p), r.executor.isBatchRunning && p.prefetchTicket != 0:
 		return delayLater
-	case r.isEarlyGlobalProposal(p) || p.prefetchTicket != 0 && !r.executor.machine.HasPrefetched(p.prefetchTicket):
+	case r.isEarlyGlobalProposal(p) || p.prefetchTicket != 0 && !r.executor.machine.HasPrefetched(p.prefetchTicket, true):
 		return delayItself
 	case !r.transactions.suspension.IsEmpty():
 		return r.findSuspensionDelay(p)

@@ -58,7 +58,7 @@ func (m *logMachine) Prefetch(_ []order.KeyHash, payload []byte) PrefetchTicket 
 	return 0
 }
 
-func (m *logMachine) HasPrefetched(PrefetchTicket) bool { return m.hasLoadedRows }
+func (m *logMachine) HasPrefetched(PrefetchTicket, bool) bool { return m.hasLoadedRows }
 
 func (*logMachine) IsRandomRead(payload []byte) bool { return string(payload) == "random" }
 

@@ -50,6 +50,8 @@ type readQueue struct {
 
 	isPaused  bool // the time slice of completeReads has ended
 	isLoading bool // a waiting read has long rows left to load or copy
+	// isAwaitingRows means that a waiting read has rows that are being read from disk.
+	isAwaitingRows bool
 	// scanSliceEnd ends the evaluation of reads without keys in one step, once hasScanned is set.
 	scanSliceEnd time.Duration
 	hasScanned   bool
@@ -204,7 +206,7 @@ func (b *barrier) getReadUpperBound() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
-	r.reads.isLoading, r.reads.hasScanned = false, false
+	r.reads.isLoading, r.reads.isAwaitingRows, r.reads.hasScanned = false, false, false
 	r.retryWaitingReads()
 	r.startLocalReads()
 	r.completeLocalGroups()
@@ -349,6 +351,10 @@ func (r *Replica) tryRead(w waitingRead) bool {
 	q := w.request
 	if q.isProposal {
 		return true
+	}
+	if q.prefetchTicket != 0 && !r.executor.hasPrefetchedRead(q) {
+		r.reads.isAwaitingRows = true
+		return false
 	}
 	if r.executor.isBatchRunning {
 		return r.addReadTask(w)

@@ -29,9 +29,10 @@ type request struct {
 	// These save most requests two allocations.
 	inlinePredecessor, inlineSuccessor [1]*request
 
-	isProposal             bool      // false for a read that uses a barrier
-	attempt                *proposal // nil unless a proposal for this request may still take effect
-	loadCursor             int       // of a barrier read; see loadLongRows
+	isProposal             bool           // false for a read that uses a barrier
+	attempt                *proposal      // nil unless a proposal for this request may still take effect
+	loadCursor             int            // of a barrier read; see loadLongRows
+	prefetchTicket         PrefetchTicket // of a barrier read; see hasPrefetchedRead
 	attemptCount           int
 	requiredInput          InputNumber
 	assignedAt             time.Duration // of the attempt

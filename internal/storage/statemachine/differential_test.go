@@ -122,7 +122,7 @@ func runSideEffect(t *testing.T, random *rand.Rand, m *Machine, reference *comma
 		}
 		m.PrefetchMemory(payloads)
 	case 2:
-		m.HasPrefetched(m.Prefetch(other.Keys, other.Payload))
+		m.HasPrefetched(m.Prefetch(other.Keys, other.Payload), true)
 	case 3:
 		m.DryRunWrite(other.position.Timestamp, other.Payload)
 	case 4:

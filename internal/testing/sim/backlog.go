@@ -41,12 +41,17 @@ func (m *machine) LoadLongRows(_ []Key, _ []byte, cursor int) int {
 }
 
 // Prefetch implements replica.StateMachine.
-func (m *machine) Prefetch([]order.KeyHash, []byte) replica.PrefetchTicket {
-	m.checkAccess()
+func (m *machine) Prefetch(keys []order.KeyHash, payload []byte) replica.PrefetchTicket {
+	if m.checkAccess(); !m.NeedsPrefetch(keys, payload) {
+		return 0
+	}
 	return 1
 }
 
 // HasPrefetched implements replica.StateMachine. It fails as often as WaitForStore.
-func (m *machine) HasPrefetched(replica.PrefetchTicket) bool { return m.WaitForStore() }
+func (m *machine) HasPrefetched(replica.PrefetchTicket, bool) bool { return m.WaitForStore() }
 
-func (m *machine) NeedsPrefetch([]order.KeyHash, []byte) bool { return true }
+// NeedsPrefetch implements replica.StateMachine. Most reads need no prefetch, so that they join a batch while another runs.
+func (m *machine) NeedsPrefetch(_ []order.KeyHash, payload []byte) bool {
+	return m.node.cluster.options.HasLongRows || !m.history.getOperation(payload).IsRead
+}
