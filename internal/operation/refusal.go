@@ -23,6 +23,8 @@ const (
 	ReasonBehindUnknown
 	// ReasonChanged refuses a part of a multi-partition read. Its router repeats the read, so no client gets it.
 	ReasonChanged
+	// ReasonDiskBacklog refuses a read of an evicted row. Unlike ReasonOverloaded, it says nothing about other operations.
+	ReasonDiskBacklog
 )
 
 // The refusal for each reason.
@@ -33,8 +35,9 @@ var (
 	ReplyOvertaken     = newRefusal(ReasonOvertaken, replica.OutcomeNoQuorum, "NOQUORUM the command's hash slot moved while its connection used the same key")
 	ReplyBehindUnknown = newRefusal(ReasonBehindUnknown, replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 	ReplyChanged       = newRefusal(ReasonChanged, replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
+	ReplyDiskBacklog   = newRefusal(ReasonDiskBacklog, replica.OutcomeOverloaded, "OVERLOADED the disk is slower than the reads of uncached keys")
 
-	refusals = []Reply{ReplyNoQuorum, ReplyOverloaded, ReplyRestoring, ReplyOvertaken, ReplyBehindUnknown, ReplyChanged} // in the order of their reasons
+	refusals = []Reply{ReplyNoQuorum, ReplyOverloaded, ReplyRestoring, ReplyOvertaken, ReplyBehindUnknown, ReplyChanged, ReplyDiskBacklog} // in the order of their reasons
 )
 
 func newRefusal(reason RefusalReason, outcome replica.Outcome, message string) Reply {

@@ -13,7 +13,7 @@ const (
 	CauseTimeout
 	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
 	CauseDeadline
-	// CauseStoreBacklog means that the store does not keep up with the writes.
+	// CauseStoreBacklog means that the store does not keep up with the writes, or with the reads of evicted rows.
 	CauseStoreBacklog
 )
 
