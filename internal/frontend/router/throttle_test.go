@@ -152,7 +152,7 @@ func TestRefusalForTheDiskStartsNoThrottle(t *testing.T) {
 	for reason, expectedCount := range map[operation.RefusalReason]int{operation.ReasonDiskBacklog: 0, operation.ReasonOverloaded: 1} {
 		s := newSlotScript(t)
 		s.submitLines("GET a")
-		s.expectSent("1:a?")
+		s.expectSent("1:a")
 		if s.sent[0].done(reason.GetReply()); len(s.throttles) != expectedCount {
 			t.Errorf("the refusal %q started %d throttles; expected %d", reason.GetReply().Data, len(s.throttles), expectedCount)
 		}
