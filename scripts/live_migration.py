@@ -89,14 +89,15 @@ def main() -> None:
     parser.add_argument("--keys", type=int, default=10_000_000)
     parser.add_argument("--writes-per-second", type=int, default=30_000)
     parser.add_argument("--follow-seconds", type=float, default=30)
+    parser.add_argument("--nodes-per-site", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=7400)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
-        directory, redis_port = Path(stack.enter_context(tempfile.TemporaryDirectory())), options.base_port + 20
+        directory, redis_port = Path(stack.enter_context(tempfile.TemporaryDirectory())), options.base_port + 12 * options.nodes_per_site + 1
         (directory / "topology.json").write_text(json.dumps(TOPOLOGY))
         cluster = stack.enter_context(run_process(options.binary, "local", "--data-dir", directory / "data", "--topology", directory / "topology.json",
-                                                  "--base-port", options.base_port))
+                                                  "--nodes-per-site", options.nodes_per_site, "--base-port", options.base_port))
         stack.enter_context(run_process("redis-server", "--bind", "127.0.0.1", "--port", redis_port, "--dir", directory, "--save", "", "--logfile", "redis.log",
                                         "--enable-debug-command", "local"))
         wait_for_line(cluster, "ready")

@@ -105,7 +105,7 @@ func isAnyKeyword(word []byte, keywords ...string) bool {
 func (s Selection) isSelected(database int, arguments [][]byte) (bool, error) {
 	name := arguments[0]
 	switch {
-	case isAnyKeyword(name, "flushall", "swapdb", "restore-asking", "trimslots") || registry.IsKeyword(name, "flushdb") && database == s.Database:
+	case isAnyKeyword(name, "flushall", "swapdb", "restore-asking", "trimslots", "cluster") || registry.IsKeyword(name, "flushdb") && database == s.Database:
 		return false, ErrDatabaseReplaced
 	case database == s.Database || isAnyKeyword(name, "move", "function"):
 		return true, nil
