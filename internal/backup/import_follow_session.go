@@ -198,7 +198,7 @@ func (s *followSession) monitorLag(ctx context.Context) error {
 	defer ticker.Stop()
 	for needsSample, printTime := true, time.Now(); ; {
 		if needsSample {
-			sample, err := s.sampleOffsets(ctx)
+			sample, err := s.sampleOffsets(ctx, stopRequested == nil)
 			if err != nil {
 				return err
 			}
@@ -231,17 +231,21 @@ func (s *followSession) monitorLag(ctx context.Context) error {
 
 // confirmCutover checks the slots again, since one that has moved may have left its keys on a primary without a stream.
 func (s *followSession) confirmCutover(ctx context.Context) error {
-	if _, err := s.sampleOffsets(ctx); err != nil {
+	if _, err := s.sampleOffsets(ctx, false); err != nil {
 		return err
 	}
 	return errCutoverReached
 }
 
-func (s *followSession) sampleOffsets(ctx context.Context) (offsetSample, error) {
+// sampleOffsets takes the offset of a replica's own primary if isFinal, since the replica may lack acknowledged writes.
+func (s *followSession) sampleOffsets(ctx context.Context, isFinal bool) (offsetSample, error) {
 	sample, positions := offsetSample{time.Now(), make([]int64, len(s.shards))}, s.listPositions()
 	return sample, forEachIndex(ctx, len(s.shards), func(ctx context.Context, index int) (err error) {
-		shard := s.shards[index]
-		if sample.offsets[index], err = shard.readOffset(ctx, positions[index].Position.HistoryID); err == nil {
+		shard, historyID := s.shards[index], positions[index].Position.HistoryID
+		if sample.offsets[index], err = shard.server.readOffset(ctx, historyID); err == nil && isFinal {
+			sample.offsets[index], err = shard.server.readPrimaryOffset(ctx, s.source.options, historyID)
+		}
+		if err == nil {
 			err = shard.server.checkSlotOwners(ctx, s.slotOwners)
 		}
 		return shard.wrapError(err)

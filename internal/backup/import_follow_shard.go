@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/backup/replay"
 	"github.com/vurelia/onetrip/internal/backup/replication"
@@ -94,7 +97,7 @@ func (s *followedShard) resumeStream(ctx context.Context, saved replication.Posi
 		return err
 	}
 	s.applied = s.stream.GetPosition()
-	sharedOffset, err := s.readOffset(ctx, s.applied.HistoryID)
+	sharedOffset, err := s.server.readOffset(ctx, s.applied.HistoryID)
 	if info := s.server.info["Replication"]; err == nil && s.applied.HistoryID != saved.HistoryID { // A promoted replica may lack the last writes.
 		sharedOffset, err = strconv.ParseInt(info["second_repl_offset"], 10, 64)
 		sharedOffset--
@@ -105,13 +108,25 @@ func (s *followedShard) resumeStream(ctx context.Context, saved replication.Posi
 }
 
 // readOffset returns the end of the server's stream, which must have historyID.
-func (s *followedShard) readOffset(ctx context.Context, historyID string) (int64, error) {
-	if err := s.server.updateInfo(s.server.InfoMap(ctx)); err != nil {
+func (s *redisServer) readOffset(ctx context.Context, historyID string) (int64, error) {
+	if err := s.updateInfo(s.InfoMap(ctx)); err != nil {
 		return 0, err
 	}
-	info := s.server.info["Replication"]
+	info := s.info["Replication"]
 	if info["master_replid"] != historyID {
 		return 0, errors.New("its replication ID has changed, as by a failover")
 	}
 	return strconv.ParseInt(info["master_repl_offset"], 10, 64)
+}
+
+// readPrimaryOffset is readOffset at the primary of the server, if that is a replica.
+func (s *redisServer) readPrimaryOffset(ctx context.Context, options redis.Options, historyID string) (offset int64, err error) {
+	offset, err = s.readOffset(ctx, historyID)
+	if info := s.info["Replication"]; err == nil && info["role"] == "slave" {
+		err = useRedisServer(ctx, options, net.JoinHostPort(info["master_host"], info["master_port"]), func(primary *redisServer) (err error) {
+			offset, err = primary.readPrimaryOffset(ctx, options, historyID)
+			return err
+		})
+	}
+	return offset, err
 }

@@ -245,14 +245,21 @@ func TestFollowingNeverSkipsWhatOnetripLacks(t *testing.T) {
 	requireContains(t, c.runExecutable(1, "import", "--stop-following"), "no unfinished")
 }
 
-func TestFollowingDiscardsWritesThatPromotedReplicaLacks(t *testing.T) {
+func TestFollowingReplicaThatLagsOrIsPromoted(t *testing.T) {
 	testutil.SkipIfShort(t)
 	runInParallel(t)
 	certificates := prepareRedis(t)
 	primary, c := startRedis(t, certificates), startCluster(t, 1)
 	replica := startReplica(t, certificates, primary)
 	primary.runCommand("SET", "stock", 100)
-	process := c.startFollowing(primary.Options().Addr).waitUntilFollowing()
+	process := c.startFollowing(replica.Options().Addr).waitUntilFollowing()
+	replica.runCommand("CLIENT", "PAUSE", 2000, "WRITE") // The cutover must wait for a replica that lags.
+	primary.runCommand("DECR", "stock")
+	process.runCutover()
+	c.requireEqualContents(1, primary)
+
+	primary.runCommand("INCR", "stock")
+	process = c.startFollowing(primary.Options().Addr, "--overwrite=true").waitUntilFollowing()
 	replica.waitForReply("100", "GET", "stock")
 	replica.runCommand("REPLICAOF", "NO", "ONE")
 	primary.runCommand("SET", "seat", "sold")
