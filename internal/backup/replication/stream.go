@@ -100,6 +100,8 @@ func (s *Stream) startReceiving() {
 			if received.Offset += byteCount; byteCount > 0 {
 				if current, _ = openConnection(s.ctx, &s.options, received); current != nil && !current.hasSnapshot && current.start == received {
 					continue
+				} else if current != nil {
+					_ = current.Close()
 				}
 			}
 			s.queue.endWrites(err)
