@@ -164,7 +164,7 @@ func (r *Replica) assignRequests() {
 			q.deliverResult(OutcomeNoQuorum, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
-			if q.hasUnfinishedPredecessor() {
+			if q.hasUnfinishedPredecessor() && !r.requests.bypassRefusedPiece(q) {
 				return false
 			}
 			r.finishRequest(q)

@@ -138,3 +138,29 @@ func (q *request) addPredecessor(predecessor *request) {
 		predecessor.successors = append(predecessor.successors, q)
 	}
 }
+
+// bypassRefusedPiece links the successors of q, which is answered and has no attempt, to its predecessors, and reports whether q may finish.
+// A partner's refusal would otherwise stop the session until those predecessors have executed, which takes a round trip.
+func (t *requestTable) bypassRefusedPiece(q *request) bool {
+	if q.Transaction == nil || q.isReturned || t.slots.leaderCount > 0 { // A return and the order in a slot pass through q.
+		return false
+	}
+	slices.SortFunc(q.predecessors, compareNumbers)
+	for _, predecessor := range slices.Backward(q.predecessors) {
+		if predecessor.isFinished {
+			continue
+		}
+		for _, successor := range q.successors {
+			if !successor.isFinished && order.HasCommonKey(predecessor.Keys, successor.Keys) && !slices.Contains(successor.predecessors, predecessor) {
+				successor.predecessors, predecessor.successors = append(successor.predecessors, predecessor), append(predecessor.successors, successor)
+			}
+		}
+		for _, key := range predecessor.Keys {
+			if hash := hashSessionKey(q.Session, key); t.sessions.Find(hash, func(other *request) bool { return other == q }) != nil {
+				t.sessions.Remove(hash, q)
+				t.sessions.Insert(hash, predecessor)
+			}
+		}
+	}
+	return true
+}

@@ -173,3 +173,42 @@ func TestRuleV6PartnerWaitsForTheConditionsOfAVerdict(t *testing.T) {
 	}
 	testutil.RequireNoError(t, p.CheckConvergence())
 }
+
+// Partition 1 refuses the second cart of a pipeline. A later cart is submitted before that refusal, and a write after another.
+func TestRefusedCartDelaysNoLaterOneOnItsConnection(t *testing.T) {
+	p := startSeparablePartitions(t, 2)
+	first := p.submitCart(0, 1, 0, 0, 1)[0]
+	refused := &transaction{Transaction: replica.Transaction{ID: 1, Partitions: []slotmap.PartitionID{0, 1}}}
+	submitRefusedCart := func() {
+		refused.ID++
+		p.own.GetNode(0).Submit(Command{Session: 1, Keys: []Key{0}, transaction: new(*refused)})
+		p.partner.GetNode(0).sendExchange(0, 0, replica.EncodeRefusal(refused.ID, replica.OutcomeOverloaded))
+	}
+	submitRefusedCart()
+	third := p.submitCart(0, 1, 0, 0, 1)[0]
+	submitRefusedCart()
+	p.runFor(10 * time.Millisecond)
+	write := p.own.GetNode(0).Submit(Command{Session: 1, Keys: []Key{0}})
+	p.requireOutcome(write, replica.OutcomeExecuted, time.Second)
+	p.requireOutcome(third, replica.OutcomeExecuted, time.Second)
+	if limit := first.Latency + 30*time.Millisecond; third.Latency > limit || write.Latency > limit {
+		t.Errorf("the later cart took %v and the write %v, expected at most %v", third.Latency, write.Latency, limit)
+	}
+	testutil.RequireNoError(t, p.CheckConvergence())
+}
+
+// The first cart is void, since it lacks a key. The writes behind the refused cart must wait for its second attempt.
+func TestRuleX8WritesBehindARefusedCartKeepTheirOrder(t *testing.T) {
+	for _, delay := range []time.Duration{0, 20 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			p := startSeparablePartitions(t, 2)
+			p.Submit(0, 1, map[slotmap.PartitionID]Command{0: {Session: 1, Keys: []Key{0}}, 1: {Keys: []Key{0}, UndeclaredKeys: []Key{1}}})
+			refused := &transaction{Transaction: replica.Transaction{ID: 1, Partitions: []slotmap.PartitionID{0, 1}}}
+			p.own.GetNode(0).Submit(Command{Session: 1, Keys: []Key{0}, transaction: refused})
+			p.partner.GetNode(0).sendExchange(0, 0, replica.EncodeRefusal(refused.ID, replica.OutcomeOverloaded))
+			p.runFor(delay)
+			p.requireOutcome(p.own.GetNode(0).Submit(Command{Session: 1, Keys: []Key{0}}), replica.OutcomeExecuted, time.Second)
+			testutil.RequireNoError(t, p.CheckConvergence())
+		})
+	}
+}
