@@ -36,6 +36,8 @@ type Command struct {
 	PaddingBytes int
 	// Timeout, unless zero, is the time that the request has left when it reaches the replica.
 	Timeout time.Duration
+	// IsAbandoned is passed to the replica.
+	IsAbandoned func() bool
 
 	transaction *transaction // nil unless the command is a piece
 }
@@ -109,7 +111,7 @@ func (n *Node) Submit(command Command) *Operation {
 		}
 		request := replica.Request{
 			Session: operation.session, IsRead: command.IsRead, Keys: operation.listDeclaredKeys(), Payload: payload,
-			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer, MayBecomeSlotWide: command.IsScript,
+			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer, MayBecomeSlotWide: command.IsScript, IsAbandoned: command.IsAbandoned,
 		}
 		if command.transaction != nil {
 			request.Transaction = &command.transaction.Transaction

@@ -88,3 +88,17 @@ func TestReadsBehindABacklogOfTransactionsAreOnlyRefused(t *testing.T) {
 	_, reads := runCommandsBehindPieces(t, 100, 40*time.Millisecond, Command{Keys: []Key{0}}, Command{Keys: []Key{0}, IsRead: true})
 	testutil.RequireNoError(t, checkExecutedOrOverloaded(reads))
 }
+
+// Each examination of a request calls IsAbandoned. Most of these writes wait for over 100 flushes.
+func TestFlushesDoNotRescanTheWritesBehindABacklog(t *testing.T) {
+	t.Parallel()
+	const maxMeanCount = 3
+	examinationCount := 0
+	write := Command{Keys: []Key{0}, IsAbandoned: func() bool {
+		examinationCount++
+		return false
+	}}
+	if _, writes := runCommandsBehindPieces(t, 100, 40*time.Millisecond, Command{Keys: []Key{0}}, write); examinationCount > maxMeanCount*len(writes) {
+		t.Errorf("%d writes were examined %d times, expected at most %d times each", len(writes), examinationCount, maxMeanCount)
+	}
+}
