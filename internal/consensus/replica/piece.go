@@ -117,7 +117,7 @@ func (r *Replica) finishPieceTask(t *task) bool {
 		failInvariant("the piece at %v has taken effect, but lacks an input, is void, or has NeedsResults=%t", t.position, result.NeedsResults)
 	}
 	if result.NeedsRows && p.request != nil {
-		p.request.negotiation.RequireRows()
+		p.request.requireRows()
 	}
 	p.isApplied = result.NeedsResults
 	switch {
@@ -151,4 +151,17 @@ func (r *Replica) finishPiece(p *proposal) {
 	}
 	exchange.FinishSubtransaction(c, p.state == stateExecuted)
 	r.retainPartnerInputs(c.GetPartnerInputs(), c.GetPosition())
+}
+
+// requireRows makes the piece q, and those that follow it on its session, exchange rows (rule V8). Its void attempt voids theirs,
+// and their verdicts would probably need rows too, so a pipeline would advance by one piece a round trip.
+func (q *request) requireRows() {
+	isVisited := map[*request]bool{}
+	for pending := []*request{q}; len(pending) > 0; pending = pending[1:] {
+		if next := pending[0]; !isVisited[next] && !next.isFinished {
+			if isVisited[next], pending = true, append(pending, next.successors...); next.negotiation != nil {
+				next.negotiation.RequireRows()
+			}
+		}
+	}
 }

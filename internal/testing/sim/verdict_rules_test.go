@@ -212,3 +212,17 @@ func TestRuleX8WritesBehindARefusedCartKeepTheirOrder(t *testing.T) {
 		})
 	}
 }
+
+// As with lower ends that are far apart, no verdict decides any of the carts.
+func TestRuleV8PipelineReturnsToRowsTogether(t *testing.T) {
+	p := startSeparablePartitions(t, 2)
+	var last *Operation
+	for range 50 {
+		last = p.submitCart(0, 1, 0, 0, 1)[0]
+		last.transaction.needsRows = true
+	}
+	if p.requireOutcome(last, replica.OutcomeExecuted, time.Second); last.Result.AttemptCount != 2 {
+		t.Errorf("the last cart took %d attempts, expected 2", last.Result.AttemptCount)
+	}
+	testutil.RequireNoError(t, p.CheckConvergence())
+}
