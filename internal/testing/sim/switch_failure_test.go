@@ -82,8 +82,8 @@ func measureFailureDuringSwitch(t *testing.T, c *Cluster, preset string, crashDe
 func TestCrashDuringAPlannedSwitchDelaysWritesNoLonger(t *testing.T) {
 	testutil.SkipIfShort(t)
 	t.Parallel()
-	const crashedSite, latencyLimit = 3, 400 * time.Millisecond
-	for _, crashDelay := range []time.Duration{100, 200, 450, 600} {
+	const crashedSite, latencyLimit = 3, 350 * time.Millisecond
+	for _, crashDelay := range []time.Duration{100, 450, 530, 560, 590, 620} { // The switch is at about 600 ms.
 		c := startRing(t, synthesis.AdvanceClose)
 		others := c.GetSites().Without(crashedSite)
 		c.GetNode(0).RequestSwitch(c.GetNode(0).GetStatus().Configuration.Plan)
