@@ -20,12 +20,9 @@ func (r *Replica) listQueuedKeys(p *proposal) []order.KeyHash {
 	return normalizeKeys(keys)
 }
 
-// setApplied changes the queues of the pending p.
+// setApplied changes the queues of the pending p. It may have stopped leading them, since a later slot-wide proposal adds that of its slot.
 func (r *Replica) setApplied(p *proposal, isApplied bool) {
-	if !p.schedule.IsEnqueued() || !p.schedule.LeadsAllQueues() {
-		failInvariant("the piece at %v changes its keys while it does not lead its queues", p.getPosition())
-	}
-	r.scheduler.Dequeue(&p.schedule)
+	r.scheduler.Withdraw(&p.schedule)
 	p.isApplied = isApplied
 	r.markCommitted(p)
 }

@@ -151,6 +151,16 @@ func (s *Scheduler[P]) insertProposal(state *keyState, p Item, keyCount int) {
 	p.keyStates = append(p.keyStates, state)
 }
 
+// Withdraw is Dequeue for a pending proposal that is then enqueued with other keys. It leaves no element in a queue that p does not lead.
+func (s *Scheduler[P]) Withdraw(p *Entry) {
+	for _, state := range p.keyStates {
+		if state.queue[0].Entry != p {
+			state.queue = slices.DeleteFunc(state.queue, func(item Item) bool { return item.Entry == p })
+		}
+	}
+	s.Dequeue(p)
+}
+
 // Dequeue removes p if it is pending, and offers each proposal that now leads all its queues.
 func (s *Scheduler[P]) Dequeue(p *Entry) {
 	if !p.isEnqueued {

@@ -100,3 +100,15 @@ func TestCopyOfAPendingProposalJoinsItsSlotQueueOnce(t *testing.T) {
 	table.Dequeue(&original.Entry)
 	requireCondition(t, copied.LeadsAllQueues(), "the copy waits for no proposal")
 }
+
+func TestWithdrawnProposalIsInItsSlotQueueOnce(t *testing.T) {
+	table := newSlotTable()
+	first, second, script := table.addProposal(1, false, 7), table.addProposal(2, false, 7), table.addProposal(3, true, 7)
+	table.Withdraw(second.getItem().Entry)
+	enqueueProposal(&table.Scheduler, second, false)
+	requireCondition(t, !second.LeadsAllQueues(), "the second proposal waits for the first")
+	table.Dequeue(first.getItem().Entry)
+	requireCondition(t, second.LeadsAllQueues() && !script.LeadsAllQueues(), "the second proposal then leads")
+	table.Dequeue(second.getItem().Entry)
+	requireCondition(t, script.LeadsAllQueues(), "the script then leads")
+}
