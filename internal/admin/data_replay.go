@@ -23,9 +23,10 @@ type Replay struct {
 
 // ReplayResult answers a Replay.
 type ReplayResult struct {
-	// Offset is the result of the first offset change.
-	Offset int64  `json:"offset"`
-	Error  string `json:"error,omitempty"`
+	// Offset and NameSum are the result of the first offset change.
+	Offset  int64  `json:"offset"`
+	NameSum int64  `json:"name_sum"`
+	Error   string `json:"error,omitempty"`
 	// IsInvalid is set if a repetition would fail too.
 	IsInvalid bool `json:"is_invalid,omitempty"`
 	// IsSkipped means that the outcome is unknown, because a replay that this one follows has an Error.

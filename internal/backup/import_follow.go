@@ -38,6 +38,10 @@ const (
 type followState struct {
 	Phase  string        `json:"phase"`
 	Shards []shardRecord `json:"shards"`
+	// Database is the one that the import follows.
+	Database int `json:"database"`
+	// NameSum adds the KeyHashes of the last copy's keys. It is valid once Shards is not empty.
+	NameSum uint64 `json:"name_sum"`
 	// StreamCount is the highest number of shards since the import began. Each has stored offsets.
 	StreamCount int `json:"stream_count"`
 }

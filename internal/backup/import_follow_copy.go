@@ -4,16 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"slices"
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/backup/rdb"
 	"github.com/vurelia/onetrip/internal/backup/replay"
@@ -21,9 +15,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
-
-// The foreign keys of a following import are those that the cluster had before it, and that the source lacks. The job's
-// pages hold their names. A copy keeps them, and deletes every other key that its snapshots lack.
 
 // copySource replaces the session's job by one in followPhaseReplaying. It changes nothing until it has accepted all snapshots.
 func (s *followSession) copySource(ctx context.Context) error {
@@ -40,16 +31,17 @@ func (s *followSession) copySource(ctx context.Context) error {
 	if err = s.readSnapshots(ctx, rows); err == nil {
 		plan, err = planImport(rows)
 	}
+	var staleRows []rowformat.Row
 	if err == nil {
-		err = s.findForeignKeys(ctx, plan)
+		staleRows, err = s.classifyKeys(ctx, plan)
 	}
 	if err != nil {
 		return fmt.Errorf("no key was copied: %w", err)
 	}
-	if err := s.startCopyJob(ctx); err != nil {
+	if err := s.startCopyJob(ctx, plan, staleRows); err != nil {
 		return err
 	}
-	if err := s.writeCopy(ctx, plan); err != nil {
+	if err := s.writeCopy(ctx, plan, staleRows); err != nil {
 		return fmt.Errorf("the copy is unfinished; run the same command again: %w", err)
 	}
 	s.job.Progress.Follow.Phase, s.job.Progress.WrittenParts = followPhaseReplaying, nil
@@ -94,82 +86,13 @@ func (s *followSession) readSnapshots(ctx context.Context, rows *spool) (err err
 	return cmp.Or(err, rows.flushRun())
 }
 
-// findForeignKeys sets foreignNames, and fails if the options do not let the import replace the cluster's own keys.
-func (s *followSession) findForeignKeys(ctx context.Context, plan *importPlan) (err error) {
-	var names nameSet
-	var replacedNames, otherNames []string
-	if !s.job.IsFinished {
-		names, err = s.job.readPages(ctx, s.cluster, 0, s.job.Progress.NamePageCount)
-	} else {
-		var mutex sync.Mutex
-		err = s.cluster.scanKeyRows(ctx, func(keys []rowformat.Row) error {
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, row := range keys {
-				listed := &otherNames
-				if names = append(names, xxhash.Sum64(row.GetKeyName())); plan.hasKey(row) {
-					listed = &replacedNames
-				}
-				if len(*listed) < maxListedConflicts {
-					*listed = append(*listed, string(row.GetKeyName()))
-				}
-			}
-			return nil
-		})
-		slices.Sort(names)
-	}
-	replacedCount := names.countShared(plan.names)
-	s.foreignNames = slices.DeleteFunc(names, plan.names.hasHash)
-	switch {
-	case err != nil || replacedCount == 0:
-		return err
-	case !s.options.Overwrites:
-		for _, name := range replacedNames {
-			err = cmp.Or(err, listEntry(s.options.Rejections, formatKeyLocation(name), errors.New("the cluster has it too")))
-		}
-		return cmp.Or(err, fmt.Errorf("the cluster had %d of the source's keys before this import, as after a cutover; to replace them, pass --overwrite", replacedCount))
-	case s.job.IsFinished && len(s.foreignNames) > 0 && s.options.StaleKeys != StaleKeysKeep:
-		return listUnlistedKeys(s.options.Rejections, otherNames, len(s.foreignNames))
-	}
-	return nil
-}
-
-// scanKeyRows calls visit concurrently, with the storage keys of all keys of the cluster, expired or not.
-func (c *cluster) scanKeyRows(ctx context.Context, visit func([]rowformat.Row) error) error {
-	keyCount, err := c.countKeys(ctx)
-	if err != nil || keyCount == 0 {
-		return err
-	}
-	d := download{
-		cluster: c, read: admin.RowRead{IsKeysOnly: true}, createFile: createTemporaryFile, openStream: readFromCluster,
-		bar: progress.StartBar(c.Progress, "check", keyCount, "keys"),
-		usePart: func(_ part, file *os.File) error {
-			keys, err := listKeyRows(file)
-			if err != nil {
-				return err
-			}
-			return visit(keys)
-		},
-	}
-	err = d.readSegments(ctx)
-	d.bar.Finish(err)
-	return err
-}
-
-func listKeyRows(file io.ReaderAt) (keys []rowformat.Row, err error) {
-	_, err = scanPart(file, func(row rowformat.Row) error {
-		if row.IsKey() {
-			keys = append(keys, rowformat.Row{StorageKey: slices.Clone(row.StorageKey)})
-		}
-		return nil
-	})
-	return keys, err
-}
-
 // startCopyJob stores a new job, and returns once no write of an earlier run can take effect.
-func (s *followSession) startCopyJob(ctx context.Context) error {
+func (s *followSession) startCopyJob(ctx context.Context, plan *importPlan, staleRows []rowformat.Row) error {
 	c, previous := s.cluster, s.job
-	state := &followState{Phase: followPhaseCopying, StreamCount: len(s.shards)}
+	state := &followState{Phase: followPhaseCopying, StreamCount: len(s.shards), Database: s.source.options.DB}
+	for _, name := range plan.names {
+		state.NameSum += name
+	}
 	if !previous.IsFinished {
 		state.StreamCount = max(state.StreamCount, previous.Progress.Follow.StreamCount)
 	}
@@ -182,7 +105,9 @@ func (s *followSession) startCopyJob(ctx context.Context) error {
 	}
 	s.job, j.fence = j, previous.fence
 	steps := []func() error{
-		func() error { return j.writeNamePages(ctx, c, s.foreignNames) },
+		func() error {
+			return j.writeNamePages(ctx, c, s.foreignNames, slices.Concat(plan.names, convertSlice(staleRows, hashRowName)))
+		},
 		func() error { return j.saveState(ctx, c) },
 		func() error { return previous.deletePages(ctx, c) },
 		func() error { return c.closeStreams(ctx, j, len(s.shards)) },
@@ -196,6 +121,8 @@ func (s *followSession) startCopyJob(ctx context.Context) error {
 	if !previous.StartTime.IsZero() {
 		// resumeStreams may have stored this generation with the old offsets, which only a higher one replaces.
 		steps = slices.Insert(steps, 0, func() error { return j.advanceFence(ctx, c) })
+	}
+	if !previous.StartTime.IsZero() && previous.IsFinished { // classifyKeys has fenced an unfinished one.
 		steps = append(steps, func() error { return j.fenceSlots(ctx, c) })
 	}
 	for _, runStep := range steps {
@@ -207,15 +134,12 @@ func (s *followSession) startCopyJob(ctx context.Context) error {
 }
 
 // writeCopy suspends expiry, deletes the keys that the source has deleted, and writes those of plan.
-func (s *followSession) writeCopy(ctx context.Context, plan *importPlan) error {
+func (s *followSession) writeCopy(ctx context.Context, plan *importPlan, staleRows []rowformat.Row) error {
 	c, j := s.cluster, s.job
 	if err := c.writeSuspensionRows(ctx, j, true); err != nil {
 		return err
 	}
-	err := c.scanKeyRows(ctx, func(keys []rowformat.Row) error {
-		isKept := func(row rowformat.Row) bool { return plan.hasKey(row) || s.foreignNames.hasName(row.GetKeyName()) }
-		return c.writeRows(ctx, j.fence, rand.Text(), slices.DeleteFunc(keys, isKept))
-	})
+	err := c.writeRows(ctx, j.fence, rand.Text(), staleRows)
 	var built builtCollections
 	defer func() { _ = built.closeFiles() }()
 	if err == nil && plan.hasCollections {

@@ -40,7 +40,7 @@ type followSession struct {
 	shards []*followedShard
 	// slotOwners is the result of findPrimaries, or empty for a single server.
 	slotOwners string
-	// foreignNames is explained in import_follow_copy.go.
+	// foreignNames is explained in import_follow_keys.go.
 	foreignNames nameSet
 
 	// mutex guards the applied position of each shard, and the following.
@@ -90,7 +90,7 @@ func (f *redisFollower) runSession(ctx context.Context) (err error) {
 // resumeStreams reports whether each primary continues where the cluster is. It may leave streams open in either case.
 func (s *followSession) resumeStreams(ctx context.Context) (isResumed bool, _ error) {
 	state := s.job.Progress.Follow
-	if s.job.IsFinished || state.Phase != followPhaseReplaying {
+	if s.job.IsFinished || state.Phase != followPhaseReplaying || state.Database != s.source.options.DB {
 		return false, nil
 	}
 	if !slices.EqualFunc(state.Shards, s.shards, func(record shardRecord, shard *followedShard) bool { return record.Slots == shard.slots }) {

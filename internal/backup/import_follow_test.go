@@ -217,6 +217,29 @@ func TestFollowingCopiesAgainAfterBacklogOverflow(t *testing.T) {
 	c.requireEqualContents(4, source)
 }
 
+func TestCopyOfFollowingImportKeepsWritesOfClients(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runInParallel(t)
+	source, c := startRedis(t, prepareRedis(t)), startCluster(t, 1)
+	address := "redis://" + source.Options().Addr
+	source.runCommand("MSET", "{s}stock", 100, "copied", 1)
+	source.runCommand("COPY", "{s}stock", "second", "DB", 1)
+	c.runCommands([]any{"SET", "{s}stock", 97}, []any{"SET", "{s}hold", "held", "EX", 3600}, []any{"ONEXPIRE", "{s}hold", "{s}stock", 3})
+	requireContains(t, c.startFollowing(address+"/0", "--overwrite=true", "--stale-keys=keep").waitForExit(1), `key "{s}hold": it has a pending refund`)
+	c.runCommands([]any{"DEL", "{s}stock", "{s}hold"})
+
+	process := c.startFollowing(address + "/0").waitUntilFollowing()
+	c.runCommands([]any{"SET", "client", "written"})
+	source.runCommand("FLUSHDB")
+	requireContains(t, process.waitForExit(1), "1 keys of the cluster", `key "client"`, "--stale-keys keep")
+	c.startFollowing(address+"/0", "--stale-keys=keep").waitUntilFollowing().killProcess()
+	c.expectReply("[written <nil>]", "MGET", "client", "copied")
+
+	requireContains(t, c.startFollowing(address+"/1").waitForExit(1), "unfinished import that follows")
+	c.startFollowing(address+"/1", "--overwrite=true").waitUntilFollowing().runCutover()
+	c.expectReply("[written 100]", "MGET", "client", "second")
+}
+
 func TestFollowingNeverSkipsWhatOnetripLacks(t *testing.T) {
 	testutil.SkipIfShort(t)
 	runInParallel(t)

@@ -65,11 +65,14 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inhe
 	return err
 }
 
-// writeNamePages stores names as the only pages of j.
-func (j *job) writeNamePages(ctx context.Context, c *cluster, names nameSet) error {
+// writeNamePages stores the pages of a following import, whose content pages have copiedNames.
+func (j *job) writeNamePages(ctx context.Context, c *cluster, names nameSet, copiedNames []uint64) error {
 	var rows []rowformat.Row
 	for page := range slices.Chunk([]uint64(names), hashesPerPage) {
 		rows = append(rows, j.addPage(page, &j.Progress.NamePageCount))
+	}
+	for page := range slices.Chunk(copiedNames, hashesPerPage) {
+		rows = append(rows, j.addPage(page, &j.Progress.ContentPageCount))
 	}
 	return c.writeRows(ctx, j.fence, rand.Text(), rows)
 }

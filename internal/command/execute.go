@@ -237,6 +237,9 @@ func (x *executor) executeProgram() (isApplied bool) {
 	if isApplied && x.scriptTime != 0 {
 		x.storeScriptTime()
 	}
+	if isApplied && x.program.isReplay() {
+		x.updateNameSum()
+	}
 	x.commitEntries()
 	return isApplied
 }

@@ -31,7 +31,8 @@ var (
 )
 
 // OffsetChange reads and writes a position in a replication stream. That is stored as the watch marker of an absent
-// key, so it moves with its slot, and no client, export or backup sees it. The reply is the resulting offset.
+// key, so it moves with its slot, and no client, export or backup sees it. The reply is the resulting
+// offset, and the name sum before the replay: the KeyHashes of the keys that its replays have created, less those that they have deleted.
 type OffsetChange struct {
 	Key []byte
 	// Generation is that of the run's Fence. The change stores it, and fails if a higher one is stored.
@@ -45,6 +46,7 @@ type OffsetChange struct {
 type storedOffset struct {
 	generation uint32
 	offset     int64
+	nameSum    uint64
 }
 
 // offsetMarkerPrefix distinguishes a storedOffset from the marker of a WATCH.
@@ -53,6 +55,37 @@ const offsetMarkerPrefix = "offset"
 func serializeStoredOffset(c *codec.Coder, stored *storedOffset) {
 	codec.Unsigned(c, &stored.generation)
 	codec.Signed(c, &stored.offset, 0)
+	codec.Fixed(c, &stored.nameSum)
+}
+
+func (x *executor) readOffset(e *entry) storedOffset {
+	stored := storedOffset{offset: AnyOffset}
+	if encoded, isOffset := bytes.CutPrefix(e.WatchMarker, []byte(offsetMarkerPrefix)); isOffset {
+		decoder := codec.NewDecoder(encoded)
+		serializeStoredOffset(decoder, &stored)
+		x.failure = cmp.Or(x.failure, decoder.Finish())
+	}
+	return stored
+}
+
+func (e *entry) writeOffset(stored storedOffset) {
+	encoder := codec.NewEncoder([]byte(offsetMarkerPrefix))
+	serializeStoredOffset(encoder, &stored)
+	e.WatchMarker, e.isDirty = encoder.GetBytes(), true
+}
+
+// updateNameSum follows the commands of a replay. From the sums, a later copy knows whether clients have created keys.
+func (x *executor) updateNameSum() {
+	first := x.loadOnlyEntry(&x.program.instructions[0])
+	stored := x.readOffset(first)
+	for _, e := range x.entries.list {
+		if e.HasValue && !e.hadValue {
+			stored.nameSum += uint64(e.hash)
+		} else if e.hadValue && !e.HasValue {
+			stored.nameSum -= uint64(e.hash)
+		}
+	}
+	first.writeOffset(stored)
 }
 
 // AddOffsetChange appends an instruction that makes the transaction a replay. All such precede its commands, and need cluster version 3.
@@ -71,12 +104,7 @@ const offsetChangeOptions = registry.OptionAmount | registry.OptionLowerBound | 
 
 func (x *executor) changeOffset(i *registry.Instruction) {
 	e, generation, previous, next := x.loadOnlyEntry(i), uint32(i.Amount), i.LowerBound, i.UpperBound
-	stored := storedOffset{offset: AnyOffset}
-	if encoded, isOffset := bytes.CutPrefix(e.WatchMarker, []byte(offsetMarkerPrefix)); isOffset {
-		decoder := codec.NewDecoder(encoded)
-		serializeStoredOffset(decoder, &stored)
-		x.failure = cmp.Or(x.failure, decoder.Finish())
-	}
+	stored := x.readOffset(e)
 	var refusal error
 	switch {
 	case e.HasValue:
@@ -86,7 +114,7 @@ func (x *executor) changeOffset(i *registry.Instruction) {
 	case previous == AnyOffset && stored.generation < generation:
 		x.setDeadline(e, i.GetDeadline(0, x.now.unixOffset))
 		if stored.generation = generation; next != AnyOffset {
-			stored.offset = next
+			stored.offset, stored.nameSum = next, 0
 		}
 	case previous == AnyOffset:
 	case stored.generation == generation && stored.offset == previous:
@@ -100,10 +128,10 @@ func (x *executor) changeOffset(i *registry.Instruction) {
 		x.reply.WriteError(refusal)
 		return
 	}
-	encoder := codec.NewEncoder([]byte(offsetMarkerPrefix))
-	serializeStoredOffset(encoder, &stored)
-	e.WatchMarker, e.isDirty = encoder.GetBytes(), true
+	e.writeOffset(stored)
+	x.reply.WriteArrayHeader(2)
 	x.reply.WriteInteger(stored.offset)
+	x.reply.WriteInteger(int64(stored.nameSum))
 }
 
 func (p *program) isReplay() bool {

@@ -47,11 +47,12 @@ func TestReplayTakesEffectOnceAndWhole(t *testing.T) {
 		d.expectReplay(1, 120, 130, "INCR a", "is not the one that precedes")
 		d.expectReplay(1, 110, 120, "INCR a; INCR b", "WRONGTYPE")
 		d.expectReplay(1, 110, 120, "INCR a; SET c 1 UNKNOWN", "EXECABORT")
+		d.expectLineReply("LLEN b", ":1\r")
 		d.expectReplay(3, anyOffset, anyOffset, "", ":110\r")
 		d.expectReplay(1, 110, 120, "INCR a", command.ErrRunSuperseded.Error())
 		d.expectReplay(1, anyOffset, 100, "", command.ErrRunSuperseded.Error())
-		d.expectReplay(3, 110, 120, "INCR a", ":120\r\n:2\r")
-		d.expectLineReply("LLEN b", ":1\r")
+		d.expectReplay(3, 110, 120, "DEL b; INCR a", ":1\r\n:2\r")
+		d.expectReplay(3, anyOffset, anyOffset, "", fmt.Sprintf(":120\r\n:%d\r", int64(order.HashKey([]byte("a")))))
 		d.expectLineReply("EXISTS lane", ":0\r")
 	}
 }
@@ -79,7 +80,7 @@ func TestSuspendedKeyOutlastsItsDeadline(t *testing.T) {
 	if reply := d.runTransaction(splitTransaction("SET {a}hold free NX; SET {b}x 1; SET {c}x 1")); strings.Count(reply, "OK") != 2 {
 		t.Fatalf("a transaction across partitions got %q; expected it to find the hold", reply)
 	}
-	d.expectReplay(1, 0, 1, "PERSIST {a}seat", ":1\r\n:1\r")
+	d.expectReplay(1, 0, 1, "PERSIST {a}seat; GET {a}seat", ":1\r\n$4\r\nsold")
 	d.expectLineReply("GET {a}hold", "held")
 
 	writeSuspension(rowformat.Row{StorageKey: row.StorageKey})

@@ -49,6 +49,13 @@ A refused batch is halved and never joined, since the reply "already applied" co
 Only a key that is past an absolute deadline reads that row, so holds with `EX` cost nothing more. The sweep reads one more row for each slot. The row's writes are slot-wide (rule 20), which orders those undeclared reads.
 The test harness of package `command` therefore permits that read, like that of the token bound. A replay never expires a key, and stores a past deadline instead of deleting the key.
 
+## What a second copy deletes
+
+The first version deleted every key that the source lacked and that the cluster had not had at the start. A model tester wrote an unrelated key while it followed, and lost it.
+Listing each key that a replay creates would cost a round trip in each round, and a page for each. Refusing clients' new keys would cost every write a read.
+So the job lists only the names of its copy, and each offset carries the sum of the name hashes that its replays have created and deleted. If the cluster's keys have another sum, the import refuses to guess.
+The same tester found that a run for another database resumed the stream, and that the copy replaced the counter of a client's pending hold. The figures above precede the list, which has 8 bytes a key.
+
 ## What Redis sends
 
 - Redis 8 sends `HINCRBYFLOAT` as `HSETEX KEEPTTL`, which the import turns into `HSET`. Valkey sends `CLUSTER SETSLOT`.
@@ -67,4 +74,5 @@ A source without `HPEXPIRETIME` counted as one without field deadlines. Now its 
 - An interrupted copy starts again, because a new snapshot has another offset. To resume, keep the spool and the buffered stream in a named directory.
 - One shard's overflow copies all shards. The job's `Slots` and the deletion scan could be limited to that shard's.
 - A command that Onetrip lacks, or one beyond its limits, ends the import. The import could instead read the affected keys with `DUMP`, and skip their writes up to that offset.
+- A command above 4 MiB in an ignored database ends the import, because the request reader does not report the size of what it skips.
 - `export --to-redis --follow` is not built. It needs the change feed.

@@ -104,18 +104,19 @@ func compileReplay(replay admin.Replay, options command.Options) (command.Operat
 	}
 }
 
-// parseReplayReply takes an error, or an array that starts with an integer.
+// parseReplayReply takes an error, or an array that starts with the reply to an offset change.
 func parseReplayReply(reply []byte) admin.ReplayResult {
 	if reply[0] == '-' {
 		return convertReplayError(string(bytes.TrimSpace(reply[1:])))
 	}
-	_, elements, _ := bytes.Cut(reply, []byte("\n"))
-	first, _, _ := bytes.Cut(elements, []byte("\n"))
-	offset, err := parseIntegerReply(first)
-	if err != nil {
+	const prefixLines = 4 // two array headers and two integers
+	lines := bytes.SplitN(reply, []byte("\n"), prefixLines+1)
+	offset, offsetErr := parseIntegerReply(lines[2])
+	nameSum, sumErr := parseIntegerReply(lines[3])
+	if err := errors.Join(offsetErr, sumErr); err != nil {
 		return convertReplayError(err.Error())
 	}
-	return admin.ReplayResult{Offset: offset}
+	return admin.ReplayResult{Offset: offset, NameSum: nameSum}
 }
 
 // convertReplayError removes the part of an aborted transaction's error that numbers the command within the replay.

@@ -38,6 +38,8 @@ type Replayer struct {
 	keys        [laneCount][]byte
 	// offsets are those that the cluster has confirmed.
 	offsets [laneCount]int64
+	// NameSum adds the name sums of the lanes, as of Open. See command.OffsetChange.
+	NameSum uint64
 }
 
 // Open ends every run with a lower generation than fence for the stream with streamIndex. It then sets the stream's
@@ -54,6 +56,7 @@ func Open(ctx context.Context, sendReplays Sender, fence command.Fence, streamIn
 	}
 	results, err := sendReplays(ctx, replays)
 	for lane, result := range results {
+		r.NameSum += uint64(result.NameSum)
 		if r.offsets[lane] = result.Offset; err == nil && result.Error != "" {
 			err = convertError(result)
 		}

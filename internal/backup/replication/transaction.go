@@ -107,10 +107,10 @@ func (s Selection) isSelected(database int, arguments [][]byte) (bool, error) {
 	switch {
 	case isAnyKeyword(name, "flushall", "swapdb", "restore-asking", "trimslots", "cluster") || registry.IsKeyword(name, "flushdb") && database == s.Database:
 		return false, ErrDatabaseReplaced
-	case database == s.Database || isAnyKeyword(name, "move", "function"):
+	case database == s.Database || registry.IsKeyword(name, "function"):
 		return true, nil
 	case s.IgnoresOthers:
-		return registry.IsKeyword(name, "copy") && slices.ContainsFunc(arguments, func(word []byte) bool { return registry.IsKeyword(word, "db") }), nil
+		return isAnyKeyword(name, "move", "copy") && slices.ContainsFunc(arguments[2:], func(word []byte) bool { return string(word) == strconv.Itoa(s.Database) }), nil
 	}
 	return false, fmt.Errorf("%w: %s is in database %d, which was not selected; to ignore it, name the database as in redis://HOST:PORT/%d", ErrUnsupported, describeCommand(arguments), database, s.Database)
 }
