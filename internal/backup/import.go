@@ -109,6 +109,9 @@ func runImport(ctx context.Context, options ImportOptions, source Source) (Impor
 	if err == nil {
 		_, err = c.checkNoRestore(ctx)
 	}
+	if err == nil {
+		err = c.checkNoFollowing(ctx)
+	}
 	if err != nil {
 		return ImportCounts{}, err
 	}

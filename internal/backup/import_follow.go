@@ -30,6 +30,7 @@ const (
 	followPhaseReplaying = "replaying"
 	// followPhaseEnding means that keys may have expired, so the streams cannot be continued.
 	followPhaseEnding = "ending"
+	suspensionNotice  = "expiry and refunds stay suspended until the cutover of 'import --follow', or until 'import --stop-following'"
 	// suspensionSpeed is the Options.Speed of the rows that suspend expiry. They are few, and the cutover waits for their deletion.
 	suspensionSpeed = 4
 )
@@ -70,6 +71,8 @@ type redisFollower struct {
 	seedAddresses []string
 	// contactTime is when a session last had all its streams.
 	contactTime time.Time
+	// isUnfinished means that the last session has left an unfinished job.
+	isUnfinished bool
 }
 
 // FollowRedis makes the cluster equal to source, which must be from OpenRedisSource, and keeps it so. It calls
@@ -81,6 +84,11 @@ func FollowRedis(ctx context.Context, options ImportOptions, source Source, onFo
 	if f.cluster, err = connectForFollowing(ctx, options.Options); err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil && f.isUnfinished {
+			fmt.Fprintln(options.Progress, suspensionNotice)
+		}
+	}()
 	for {
 		err := f.runSession(ctx)
 		_, isSourceError := errors.AsType[sourceError](err)
@@ -132,6 +140,15 @@ func connectForFollowing(ctx context.Context, options Options) (*cluster, error)
 		err = fmt.Errorf("--follow needs cluster version %d, and the cluster has %d; upgrade every node, and run 'onetrip upgrade finalize'", formats.Cluster3, c.getClusterVersion())
 	}
 	return c, err
+}
+
+// checkNoFollowing fails if a following import is unfinished. That would apply its stream again to the keys of another transfer.
+func (c *cluster) checkNoFollowing(ctx context.Context) error {
+	j, err := c.loadJob(ctx, followJobName)
+	if err == nil && !j.IsFinished {
+		err = fmt.Errorf("the cluster has an unfinished import that follows %s; %s", j.Progress.Location, suspensionNotice)
+	}
+	return err
 }
 
 // acquireFollowJob returns the stored job with a new fence, so no earlier run can change its record.

@@ -133,6 +133,7 @@ func queueRandomWrites(ctx context.Context, pipeline redis.Pipeliner, random *ra
 		{{"ZINCRBY", tag + "zset", number, member}},
 		{{"ZPOPMIN", tag + "zset"}},
 		{{"XADD", stream, "MAXLEN", "~", 50, "*", "seat", member}},
+		{{"XADD", stream, "MAXLEN", "~", 20, "LIMIT", 5, "*", "LIMIT", member}, {"XTRIM", stream, "LIMIT", 100, "MAXLEN", "~", number % 50}},
 		{{"XGROUP", "CREATE", stream, "group", 0, "MKSTREAM"}},
 		{{"XREADGROUP", "GROUP", "group", fmt.Sprint("worker", number%3), "COUNT", 2, "STREAMS", stream, ">"}},
 		{{"XGROUP", "CREATECONSUMER", stream, "group", "claimer"}, {"XAUTOCLAIM", stream, "group", "claimer", 0, 0, "COUNT", 1}},

@@ -68,6 +68,7 @@ func (f *redisFollower) runSession(ctx context.Context) (err error) {
 	if s.job, err = f.cluster.acquireFollowJob(ctx); err != nil {
 		return err
 	}
+	defer func() { f.isUnfinished = !s.job.IsFinished }()
 	isResumed, err := s.resumeStreams(ctx)
 	if err == nil && !isResumed {
 		err = s.copySource(ctx)

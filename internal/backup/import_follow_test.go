@@ -257,7 +257,9 @@ func TestFollowingNeverSkipsWhatOnetripLacks(t *testing.T) {
 	source.runCommand("FLUSHALL")
 	process := c.startFollowing(address).waitUntilFollowing()
 	source.runCommand("PFADD", "visitors", "ann")
-	requireContains(t, process.waitForExit(1), `"PFADD visitors": Onetrip lacks this command`)
+	requireContains(t, process.waitForExit(1), `"PFADD visitors": Onetrip lacks this command`, "expiry and refunds stay suspended")
+	c.sourcePassword = redisPassword
+	requireContains(t, c.runExecutable(1, "import", "--from-redis", address, "--overwrite"), "unfinished import that follows", "--stop-following")
 
 	process = c.startFollowing(address).waitUntilFollowing()
 	source.runCommand("SET", "large", make([]byte, rowformat.MaxValueBytes))

@@ -54,11 +54,11 @@ The test harness of package `command` therefore permits that read, like that of 
 The first version deleted every key that the source lacked and that the cluster had not had at the start. A model tester wrote an unrelated key while it followed, and lost it.
 Listing each key that a replay creates would cost a round trip in each round, and a page for each. Refusing clients' new keys would cost every write a read.
 So the job lists only the names of its copy, and each offset carries the sum of the name hashes that its replays have created and deleted. If the cluster's keys have another sum, the import refuses to guess.
-The same tester found that a run for another database resumed the stream, and that the copy replaced the counter of a client's pending hold. The figures above precede the list, which has 8 bytes a key.
+The same tester found that a run for another database resumed the stream, and that the copy replaced the counter of a client's pending hold. A plain import after a failed one left expiry suspended, and a resumed stream then applied writes twice, so that is refused now. The figures above precede the list, which has 8 bytes a key.
 
 ## What Redis sends
 
-- Redis 8 sends `HINCRBYFLOAT` as `HSETEX KEEPTTL`, which the import turns into `HSET`. Valkey sends `CLUSTER SETSLOT`.
+- Redis 8 sends `HINCRBYFLOAT` as `HSETEX KEEPTTL`, which the import turns into `HSET`. It keeps the `LIMIT` of an `XADD` whose threshold it has made exact. Valkey sends `CLUSTER SETSLOT`.
 - Some state of a stream's groups is never sent: delivery counts after a read of pending entries, and a consumer that claimed nothing. Redis 7.2 also omits `entries-read`, and it and Valkey 9.1 a consumer that read nothing;
   their own replicas differ in the same way. With those two fields masked, the cluster test passed on both.
 - A run with two resizes of the cluster under the tests' writers, and TLS to the source, had equal contents. It takes a minute, and is not in the suite.
@@ -71,6 +71,8 @@ A source without `HPEXPIRETIME` counted as one without field deadlines. Now its 
 ## What remains
 
 - Clients' writes are not refused while the import follows. `writes pause` should cover that, and must let replays pass: `program.isReplay` identifies them.
+- `onetrip status` does not show the suspension. It should report the job row `follow`, with an alert.
+- A restore does not check for a following import, which it can meet only if that has no key.
 - An interrupted copy starts again, because a new snapshot has another offset. To resume, keep the spool and the buffered stream in a named directory.
 - One shard's overflow copies all shards. The job's `Slots` and the deletion scan could be limited to that shard's.
 - A command that Onetrip lacks, or one beyond its limits, ends the import. The import could instead read the affected keys with `DUMP`, and skip their writes up to that offset.

@@ -76,7 +76,7 @@ func (s *Stream) ReadTransaction(selection Selection) (t Transaction, _ error) {
 			isWrite, err = selection.isSelected(s.position.Database, arguments)
 		}
 		if isWrite {
-			if plain := convertFieldWrite(arguments); plain != nil {
+			if plain := omitTrimLimit(convertFieldWrite(arguments)); len(plain) != len(arguments) {
 				arguments, encoded = plain, resp.AppendRequest(t.Requests, plain...)
 			}
 			t.Requests = encoded
@@ -88,13 +88,30 @@ func (s *Stream) ReadTransaction(selection Selection) (t Transaction, _ error) {
 	}
 }
 
-// convertFieldWrite returns the HSET for an HSETEX that sets no deadline, as which Redis 8 sends HINCRBYFLOAT, and otherwise nil.
+// convertFieldWrite returns the HSET for an HSETEX that sets no deadline, as which Redis 8 sends HINCRBYFLOAT, and otherwise arguments.
 func convertFieldWrite(arguments [][]byte) [][]byte {
 	const firstField = 5 // HSETEX key KEEPTTL FIELDS count
 	if len(arguments) <= firstField || !registry.IsKeyword(arguments[0], "hsetex") || !registry.IsKeyword(arguments[2], "keepttl") || !registry.IsKeyword(arguments[3], "fields") {
-		return nil
+		return arguments
 	}
 	return append([][]byte{[]byte("HSET"), arguments[1]}, arguments[firstField:]...)
+}
+
+// omitTrimLimit removes the LIMIT of an XADD or XTRIM. Redis has made its threshold exact, with which no client may send one.
+func omitTrimLimit(arguments [][]byte) [][]byte {
+	for index := 2; isAnyKeyword(arguments[0], "xadd", "xtrim") && index+1 < len(arguments); {
+		switch option := arguments[index]; {
+		case registry.IsKeyword(option, "limit"):
+			return slices.Concat(arguments[:index], arguments[index+2:])
+		case isAnyKeyword(option, "nomkstream", "keepref", "delref", "acked"):
+			index++
+		case isAnyKeyword(option, "maxlen", "minid") && string(arguments[index+1]) == "=":
+			index += 3
+		default:
+			return arguments
+		}
+	}
+	return arguments
 }
 
 func isAnyKeyword(word []byte, keywords ...string) bool {
