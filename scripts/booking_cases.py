@@ -47,9 +47,9 @@ CASES = {
     "sale-opens": Case("--scale 0.2 --keys 200000 --duration 14s", fault={"at_s": 0, "kind": "change_load", "factor": 0.05, "for_s": 10}),
     "stutter": Case("--scale 0.02 --keys 50000 --duration 31s --warmup 11s",
                     fault={"at_s": 1, "kind": "stutter", "targets": ["singapore"], "pause_s": 0.2, "period_s": 1}),
-    "245-nodes": Case("--scale 0.05 --keys 200000 --duration 18s", "--nodes-per-site 35", "workloads/onsale.json"),
-    "pools": Case("--unpipelined --keys 1000000 --history-limit 200000", "--nodes-per-site 5", "workloads/onsale.json"),
-    "hot-key": Case("--overload 2 --overload-at 0s --overload-for 22s --keys 1000000 --history-limit 200000", "--nodes-per-site 5", "workloads/onsale.json",
+    "245-nodes": Case("--scale 0.05 --keys 200000 --duration 18s", "--nodes-per-site 35 --shard-topology owners", "workloads/onsale.json"),
+    "pools": Case("--unpipelined --keys 1000000 --history-limit 200000", "--nodes-per-site 5 --shard-topology owners", "workloads/onsale.json"),
+    "hot-key": Case("--overload 2 --overload-at 0s --overload-for 22s --keys 1000000 --history-limit 200000", "--nodes-per-site 5 --shard-topology owners", "workloads/onsale.json",
                     hot_overrides={"key_count": 1, "read_share": 0.3, "initial_stock": 100_000_000}),
     # The part of hot-key that the key's partition gets.
     "hot-partition": Case("--keys 1000000 --history-limit 100000", "", "workloads/onsale.json",

@@ -186,7 +186,7 @@ def run_experiment(experiment: Experiment, nodes_per_site: int, local_flags: lis
         directory = pathlib.Path(name)
         (directory / "workload.json").write_text(json.dumps(experiment.workload))
         with start_cluster(["--topology", directory / "workload.json", "--data-dir", directory / "cluster", "--scheme", experiment.scheme,
-                            "--nodes-per-site", str(nodes_per_site), *local_flags]):
+                            "--nodes-per-site", str(nodes_per_site), "--shard-topology", "owners", *local_flags]):
             return run_load(experiment, directory, nodes_per_site if experiment.is_per_node else 1)
 
 
