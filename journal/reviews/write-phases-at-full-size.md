@@ -7,6 +7,7 @@ One machine cannot carry the full load, and has neither tunnels nor stolen time.
 1. In which phase does a write of 06045ccd spend the time that the replica's metric omits, at the owners and through client addresses, with and without carts?
 2. Does the new flow control collapse at twice the load or with carts, as its prototype did? Three nodes a site at three fifths of the load give each machine the same work, and carts still cross partitions.
 3. With early verdicts and the longer batching interval, does that cluster carry a tenth of carts?
+4. What do those changes give at full size, run alternately with 06045ccd three times?
 
 ## 06045ccd
 
