@@ -9,6 +9,7 @@ An import needed stopped writers: 32 s for a million keys. The target for `impor
 | 200,000 keys, pipelined chains | 8 | 10 s | 0.1 to 0.2 s | 0.90 s | 0 |
 | The same, three nodes a site | 4 | 10 s | 0.2 s | 0.93 s | 0 |
 | 10 million keys | 8 | 136 s | 0.1 to 0.3 s | 1.07 s | 0 of 10,001,182 |
+| The same, with the list of copied names (a59bbe2f) | 4 | 128 s | 0.1 to 0.2 s | 1.15 s | 0 of 10,027,007 |
 
 Of the 136 s, 5 are Redis's `repl-diskless-sync-delay`, 16 the snapshot, 62 the row writes at their default rate limit, and about 38 the catch-up, at 100,000 writes/s.
 
@@ -54,7 +55,7 @@ The test harness of package `command` therefore permits that read, like that of 
 The first version deleted every key that the source lacked and that the cluster had not had at the start. A model tester wrote an unrelated key while it followed, and lost it.
 Listing each key that a replay creates would cost a round trip in each round, and a page for each. Refusing clients' new keys would cost every write a read.
 So the job lists only the names of its copy, and each offset carries the sum of the name hashes that its replays have created and deleted. If the cluster's keys have another sum, the import refuses to guess.
-The same tester found that a run for another database resumed the stream, and that the copy replaced the counter of a client's pending hold. A plain import after a failed one left expiry suspended, and a resumed stream then applied writes twice, so that is refused now. The figures above precede the list, which has 8 bytes a key.
+The same tester found that a run for another database resumed the stream, and that the copy replaced the counter of a client's pending hold. A plain import after a failed one left expiry suspended, and a resumed stream then applied writes twice, so that is refused now. The list has 8 bytes a key.
 
 ## What Redis sends
 
@@ -73,6 +74,7 @@ A source without `HPEXPIRETIME` counted as one without field deadlines. Now its 
 - Clients' writes are not refused while the import follows. `writes pause` should cover that, and must let replays pass: `program.isReplay` identifies them.
 - `onetrip status` does not show the suspension. It should report the job row `follow`, with an alert.
 - A restore does not check for a following import, which it can meet only if that has no key.
+- A primary that freezes delays the import by up to 89 s, since `INFO` has a timeout of 30 s and retries. A shorter one would drop the buffered stream at each stall of Redis; ask the other primaries for the slots meanwhile.
 - An interrupted copy starts again, because a new snapshot has another offset. To resume, keep the spool and the buffered stream in a named directory.
 - One shard's overflow copies all shards. The job's `Slots` and the deletion scan could be limited to that shard's.
 - A command that Onetrip lacks, or one beyond its limits, ends the import. The import could instead read the affected keys with `DUMP`, and skip their writes up to that offset.
