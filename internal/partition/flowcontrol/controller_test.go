@@ -51,8 +51,8 @@ func TestEachDelayShrinksTheWindowUntilItEnds(t *testing.T) {
 		majorityDelay, linkDelay, stepDuration time.Duration
 		maxInFlight                            int
 	}{
-		"majority":  {majorityDelay: long, maxInFlight: minSize + maxOverdraft},
-		"own steps": {stepDuration: long, maxInFlight: minSize + maxOverdraft},
+		"majority":  {majorityDelay: long, maxInFlight: minSize + regulations[sheddingAllSlots].overdraft},
+		"own steps": {stepDuration: long, maxInFlight: minSize + regulations[sheddingAllSlots].overdraft},
 		"links":     {linkDelay: long, maxInFlight: minSize},
 	} {
 		m := newLatencyModel()
@@ -82,7 +82,7 @@ func TestLongLinkDelayLowersTheRateOfStartsWithinTwoRoundTrips(t *testing.T) {
 
 func TestSlowLinksDoNotLimitWorkThatCrossesNoLink(t *testing.T) {
 	for inFlight, expected := range map[Cost]bool{
-		{Total: 100, Local: 100}: true, {Total: 5, Local: 4}: true, {Total: minSize}: false, {Total: minSize + maxOverdraft, Local: minSize + maxOverdraft}: false,
+		{Total: 100, Local: 100}: true, {Total: 5, Local: 4}: true, {Total: minSize}: false, {Total: minSize + maxLocalCost, Local: minSize + maxLocalCost}: false,
 	} {
 		w := newWindow()
 		w.size, w.isLimitedByLinks = minSize, true
@@ -191,11 +191,11 @@ func TestOperationStartsOnlyIfTheBacklogLeavesItTime(t *testing.T) {
 
 func TestQuietSlotsStartAtOnceWhileAHotSlotFillsTheWindow(t *testing.T) {
 	d := newDriver()
-	d.Window.capacity = 1
+	d.Window.overdraft = regulations[sheddingHotSlots].overdraft
 	for range 2 * InitialSize {
 		d.admitRequest(Request{Cost: 1})
 	}
-	const cost = maxOverdraft / 2
+	cost := d.Window.overdraft / 2
 	for slot := range uint16(4) {
 		d.admitRequest(Request{Session: Session{Number: 1 + uint64(slot)}, Slot: 1 + slot, Cost: cost})
 	}

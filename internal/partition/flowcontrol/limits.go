@@ -30,6 +30,8 @@ type regulation struct {
 	releaseTime time.Duration
 	// minQueueLength is the lowest limit on the number of waiting operations.
 	minQueueLength int
+	// overdraft is the cost by which the slots that are not hot may exceed the window.
+	overdraft int
 }
 
 // regulations has one for each sheddingState.
@@ -41,13 +43,13 @@ var regulations = [...]regulation{
 	},
 	sheddingAllSlots: {
 		targets:      Delays{Majority: 15 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
-		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum,
+		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum, overdraft: 2 * minSize,
 	},
 	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog. The majority's target
 	// is divided by the cube root of the number of sites: more sites send smaller batches, and a write waits for more replicas.
 	sheddingHotSlots: {
 		targets:      Delays{Majority: 14 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
-		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum,
+		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum, overdraft: 512,
 	},
 }
 
@@ -74,8 +76,8 @@ const (
 	maxHotSlotCount, minHotCost = 8, minSize / 2
 	// Only hot slots are shed while they have minHotShare of the starts. Each start has the weight hotShareSmoothing.
 	minHotShare, hotShareSmoothing = 0.3, 1.0 / 256
-	// The other slots may exceed the size by overdraftFactor times itself, and at most by maxOverdraft.
-	overdraftFactor, maxOverdraft = 3, 512
+	// Slow links do not limit the first maxLocalCost units that cross no link.
+	maxLocalCost = 512
 )
 
 // The queue.

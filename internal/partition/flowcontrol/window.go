@@ -47,6 +47,8 @@ type Window struct {
 	gain float64
 	// congestion rises with each excess delay, and falls with time.
 	congestion time.Duration
+	// overdraft is the cost by which the slots that are not hot may exceed size.
+	overdraft int
 	// isLimitedByLinks is set if the last excess delay was that of the links.
 	isLimitedByLinks bool
 	// releaseRate is the mean cost released in a second, and capacity its value when an excess delay last began, or zero.
@@ -76,9 +78,9 @@ func (w *Window) IsCongested() bool { return w.congestion > congestionThreshold 
 // hasCapacity reports whether an operation on a hot slot, or on another, may start. exemptCost in flight does not count.
 func (w *Window) hasCapacity(isHot bool, exemptCost int) bool {
 	if w.isLimitedByLinks {
-		exemptCost += min(w.localCost, maxOverdraft)
-	} else if !isHot && w.capacity > 0 {
-		exemptCost += min(overdraftFactor*int(w.size), maxOverdraft)
+		exemptCost += min(w.localCost, maxLocalCost)
+	} else if !isHot {
+		exemptCost += w.overdraft
 	}
 	return float64(w.inFlightCost-exemptCost)+w.releasingCost < w.size && w.feedback.Own <= maxOwnDelay
 }
@@ -113,7 +115,7 @@ func (w *Window) Release(cost Cost, isExecuted bool) {
 
 // getLowestSize is below the cost that the recent rate keeps in flight without a queue. An outdated delay thus idles no replica.
 func (w *Window) getLowestSize() float64 {
-	return max(w.releaseRate*w.feedback.RoundTrip.Seconds()-maxOverdraft, minSize)
+	return max(w.releaseRate*w.feedback.RoundTrip.Seconds()-float64(w.overdraft), minSize)
 }
 
 // advanceRelease makes answered cost available once the majority has probably executed it too.
@@ -129,6 +131,7 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	w.feedback, w.updateTime, w.peakCost, w.releasedCost = feedback, now, w.inFlightCost, 0
 
 	targets := regulations[shedding].targets
+	w.overdraft = regulations[shedding].overdraft
 	if shedding == sheddingHotSlots {
 		targets.Majority = time.Duration(float64(targets.Majority) / math.Cbrt(float64(feedback.SiteCount)))
 	}
