@@ -38,11 +38,11 @@ type regulation struct {
 var regulations = [...]regulation{
 	// A slow replica has the time to redirect its clients.
 	notShedding: {
-		targets:      Delays{Majority: 25 * time.Millisecond, Own: 100 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 50 * time.Millisecond, Own: 300 * time.Millisecond, Link: linkTarget},
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
 	},
 	sheddingAllSlots: {
-		targets:      Delays{Majority: 15 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 20 * time.Millisecond, Own: 50 * time.Millisecond, Link: linkTarget},
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum, overdraft: 2 * minSize,
 	},
 	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog. The majority's target
