@@ -64,7 +64,7 @@ func (c *Controller[T]) ServeQueue(now time.Duration) {
 		c.nextExpiryTime = now + expiryInterval
 		c.Queue.RemoveOldest(c.isExpired, c.refuseExpired)
 	}
-	for c.Queue.GetLength() > 0 && c.Window.hasCapacity(false, c.ExemptCost) {
+	for c.Queue.GetLength() > 0 && c.Window.hasCapacity(c.Window.overdraft, c.ExemptCost) {
 		if !c.Queue.ServeNext(now, c.canStart, c.startWaiting) {
 			return
 		}
@@ -114,7 +114,7 @@ func (c *Controller[T]) TakeLongestWait() (wait time.Duration) {
 }
 
 func (c *Controller[T]) canStart(slot uint16) bool {
-	return c.Window.hasCapacity(c.Window.isHot(slot), c.ExemptCost)
+	return c.Window.hasCapacity(c.Window.getOverdraft(slot), c.ExemptCost)
 }
 
 func (c *Controller[T]) startWaiting(request *Request, operation *T) {

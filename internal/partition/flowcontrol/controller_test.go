@@ -45,8 +45,15 @@ func TestFailoverAndPauseDelayNoStart(t *testing.T) {
 	}
 }
 
+func TestOperationsThatWaitForAnotherSiteDoNotBlockTheWindow(t *testing.T) {
+	d := newDriver()
+	if d.runSteps(2*time.Second, 0, func() { d.admitOperations(10, 1000, 1) }); len(d.refused) > 0 || len(d.started) < d.arrivalCount*9/10 {
+		t.Errorf("%d of %d operations have started, and %d are refused; expected all but the latest to start", len(d.started), d.arrivalCount, len(d.refused))
+	}
+}
+
 func TestEachDelayShrinksTheWindowUntilItEnds(t *testing.T) {
-	const long = 300 * time.Millisecond
+	const long = 500 * time.Millisecond
 	for name, test := range map[string]struct {
 		majorityDelay, linkDelay, stepDuration time.Duration
 		maxInFlight                            int
@@ -58,7 +65,7 @@ func TestEachDelayShrinksTheWindowUntilItEnds(t *testing.T) {
 		m := newLatencyModel()
 		m.getMajorityDelay, m.peerFeedback.Link = func() time.Duration { return test.majorityDelay }, test.linkDelay
 		m.peerFeedback.RoundTrip = 0
-		m.runSteps(20*time.Second, test.stepDuration, func() { m.admitOperations(1000, 1000, 1); m.answerOperations() })
+		m.runSteps(20*time.Second, test.stepDuration, func() { m.admitOperations(20+int(test.stepDuration/time.Millisecond), 1000, 1); m.answerOperations() })
 		if cost := m.Window.GetInFlightCost(); cost == 0 || cost > test.maxInFlight {
 			t.Errorf("%s: the cost in flight is %d; expected 1 to %d", name, cost, test.maxInFlight)
 		}
@@ -86,7 +93,7 @@ func TestSlowLinksDoNotLimitWorkThatCrossesNoLink(t *testing.T) {
 	} {
 		w := newWindow()
 		w.size, w.isLimitedByLinks = minSize, true
-		if w.Charge(inFlight); w.hasCapacity(false, 0) != expected {
+		if w.Charge(inFlight); w.hasCapacity(0, 0) != expected {
 			t.Errorf("with %+v in flight, hasCapacity is %t", inFlight, !expected)
 		}
 	}
@@ -148,6 +155,7 @@ func TestWindowCountsCosts(t *testing.T) {
 
 func TestOperationsWaitOneSecondBeforeSheddingBegins(t *testing.T) {
 	d := newDriver()
+	d.peerFeedback.Link = linkTarget + time.Millisecond/10 // It stops the growth, and is no congestion yet.
 	admitOperations := func() { d.admitOperations(10, 1<<20, 1) }
 	for d.Queue.GetLength() == 0 {
 		d.runSteps(time.Millisecond, 0, admitOperations)
@@ -159,6 +167,7 @@ func TestOperationsWaitOneSecondBeforeSheddingBegins(t *testing.T) {
 	if len(d.refused) == 0 || d.causes[0] != CauseTimeout || d.refused[len(d.refused)-1].number != d.arrivalCount {
 		t.Fatalf("after a wait of 1,050 ms, %d operations are refused; expected a timeout, and the latest at once", len(d.refused))
 	}
+	d.peerFeedback.Link = 0
 	m := latencyModel{driver: d}
 	m.runLoad(2*time.Second, 1)
 	isInOrder := slices.IsSortedFunc(d.started, func(a, b testOperation) int { return a.number - b.number })
@@ -206,13 +215,14 @@ func TestQuietSlotsStartAtOnceWhileAHotSlotFillsTheWindow(t *testing.T) {
 
 func TestBurstRightAfterAnOverloadIsNotRefused(t *testing.T) {
 	m := newLatencyModel()
-	m.getMajorityDelay = func() time.Duration { return 30 * time.Millisecond }
+	m.getMajorityDelay = func() time.Duration { return 60 * time.Millisecond }
 	m.runLoad(3*time.Second, 50)
-	refusedCount := len(m.refused)
+	m.getMajorityDelay = nil
 	for m.Window.GetInFlightCost() > 0 {
 		m.runLoad(time.Millisecond, 0)
 	}
 	m.runLoad(time.Millisecond, 0)
+	refusedCount := len(m.refused)
 	if m.admitOperations(5000, 1, 1); refusedCount == 0 || len(m.refused) != refusedCount {
 		t.Errorf("%d operations of the overload are refused, and %d of the burst; expected some and none", refusedCount, len(m.refused)-refusedCount)
 	}

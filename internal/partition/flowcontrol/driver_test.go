@@ -22,7 +22,7 @@ type driver struct {
 }
 
 func newDriver() *driver {
-	d := &driver{peerFeedback: Feedback{RoundTrip: 120 * time.Millisecond, WriteShare: 1, SiteCount: 7}}
+	d := &driver{peerFeedback: Feedback{RoundTrip: 120 * time.Millisecond, WriteShare: 1}}
 	d.Controller = NewController[testOperation](d)
 	return d
 }

@@ -42,14 +42,13 @@ var regulations = [...]regulation{
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
 	},
 	sheddingAllSlots: {
-		targets:      Delays{Majority: 20 * time.Millisecond, Own: 50 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 20 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum, overdraft: 2 * minSize,
 	},
-	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog. The majority's target
-	// is divided by the cube root of the number of sites: more sites send smaller batches, and a write waits for more replicas.
+	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog.
 	sheddingHotSlots: {
-		targets:      Delays{Majority: 14 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
-		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum, overdraft: 512,
+		targets:      Delays{Majority: 7400 * time.Microsecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum, overdraft: 1024,
 	},
 }
 
@@ -62,6 +61,8 @@ const (
 	// Without an excess, each executed unit adds minGain, probingGain times the relative distance from the last rate that had one,
 	// and up to recoveryGain as the congestion falls. It adds up to slowStartGain while there is neither congestion nor shedding.
 	minGain, probingGain, recoveryGain, maxProbingGain, slowStartGain = 0.02, 0.2, 0.08, 0.5, 5
+	// Operations that fill the window for stallTimeout without a delay wait for a site, a partition or a clock. Each interval then multiplies the size by stallGrowth.
+	stallTimeout, stallGrowth = 250 * time.Millisecond, 1.06
 	// The growth is divided by Feedback.WriteShare, within these bounds.
 	minWriteShare, maxWriteShare = 1.0 / 3, 2
 	// Each interval adds excessWeight times its excess to the congestion, which counts from congestionThreshold on.

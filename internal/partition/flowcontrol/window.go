@@ -23,7 +23,6 @@ type Feedback struct {
 	RoundTrip time.Duration
 	// WriteShare is this replica's rate of writes divided by the mean of all sites.
 	WriteShare float64
-	SiteCount  int
 	// IsMajoritySaturated is set while the controllers of a majority report IsSaturated.
 	IsMajoritySaturated bool
 }
@@ -47,6 +46,8 @@ type Window struct {
 	gain float64
 	// congestion rises with each excess delay, and falls with time.
 	congestion time.Duration
+	// stallDuration is the time for which the window has been about full without an execution.
+	stallDuration time.Duration
 	// overdraft is the cost by which the slots that are not hot may exceed size.
 	overdraft int
 	// isLimitedByLinks is set if the last excess delay was that of the links.
@@ -75,14 +76,21 @@ func (w *Window) GetDelays() Delays { return w.feedback.Delays }
 // IsCongested reports whether the delays have lately exceeded their targets by more than a little.
 func (w *Window) IsCongested() bool { return w.congestion > congestionThreshold }
 
-// hasCapacity reports whether an operation on a hot slot, or on another, may start. exemptCost in flight does not count.
-func (w *Window) hasCapacity(isHot bool, exemptCost int) bool {
-	if w.isLimitedByLinks {
-		exemptCost += min(w.localCost, maxLocalCost)
-	} else if !isHot {
-		exemptCost += w.overdraft
+// getOverdraft returns the cost by which an operation on slot may exceed the size. A hot slot may discount some of the
+// other slots' cost, so that their bursts do not interrupt it.
+func (w *Window) getOverdraft(slot uint16) int {
+	if w.isHot(slot) {
+		return min(w.inFlightCost-int(w.slotCosts[slot]), w.overdraft/2)
 	}
-	return float64(w.inFlightCost-exemptCost)+w.releasingCost < w.size && w.feedback.Own <= maxOwnDelay
+	return w.overdraft
+}
+
+// hasCapacity reports whether an operation with overdraft may start. exemptCost in flight does not count.
+func (w *Window) hasCapacity(overdraft, exemptCost int) bool {
+	if w.isLimitedByLinks {
+		overdraft = min(w.localCost, maxLocalCost)
+	}
+	return float64(w.inFlightCost-exemptCost-overdraft)+w.releasingCost < w.size && w.feedback.Own <= maxOwnDelay
 }
 
 func (w *Window) isHot(slot uint16) bool {
@@ -128,13 +136,13 @@ func (w *Window) advanceRelease(now, releaseTime time.Duration) {
 func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingState) {
 	w.releaseRate = (w.releaseRate*rateTimeConstant.Seconds() + float64(w.releasedCost)) / (rateTimeConstant + now - w.updateTime).Seconds()
 	elapsed, usedCost := min(now-w.updateTime, 2*updateInterval), float64(w.peakCost)+w.releasingCost // A pause shows nothing about the load.
+	if w.stallDuration += elapsed; w.releasedCost > 0 || float64(w.inFlightCost)*stallGrowth*stallGrowth < w.size {
+		w.stallDuration = 0
+	}
 	w.feedback, w.updateTime, w.peakCost, w.releasedCost = feedback, now, w.inFlightCost, 0
 
 	targets := regulations[shedding].targets
 	w.overdraft = regulations[shedding].overdraft
-	if shedding == sheddingHotSlots {
-		targets.Majority = time.Duration(float64(targets.Majority) / math.Cbrt(float64(feedback.SiteCount)))
-	}
 	processorExcess := max(feedback.Majority-targets.Majority, feedback.Own-targets.Own, 0)
 	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
 		if w.gain >= 0 {
@@ -154,7 +162,9 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), maxWriteShare)
 	w.gain *= 1 - float64(feedback.Majority)/float64(targets.Majority)
 	if !w.IsCongested() && shedding == notShedding {
-		w.size, w.isLimitedByLinks = max(w.size, InitialSize), false
+		if w.size, w.isLimitedByLinks = max(w.size, InitialSize), false; w.stallDuration > stallTimeout {
+			w.size *= stallGrowth
+		}
 		w.gain = max(w.gain, slowStartGain*(1-float64(max(feedback.Majority, feedback.Own))/float64(targets.Majority)))
 	}
 }
