@@ -9,7 +9,7 @@ type Cause uint8
 const (
 	// CauseQueueFull means that the queue has no capacity for the operation's slot and session.
 	CauseQueueFull Cause = iota
-	// CauseTimeout means that the operation has waited for MaxWait, or for standingWait while shedding.
+	// CauseTimeout means that the operation has waited for MaxWait, or for sheddingWait while shedding.
 	CauseTimeout
 	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
 	CauseDeadline
@@ -19,6 +19,15 @@ const (
 
 // CauseNames has the name of each Cause in metrics.
 var CauseNames = [...]string{"queue_full", "timeout", "deadline", "store_backlog"}
+
+// sheddingState says whose operations a Controller refuses.
+type sheddingState uint8
+
+const (
+	notShedding sheddingState = iota
+	sheddingAllSlots
+	sheddingHotSlots
+)
 
 // Handler receives each operation of a Controller once.
 type Handler[T any] interface {
@@ -35,7 +44,6 @@ type Controller[T any] struct {
 	ExemptCost int
 
 	handler  Handler[T]
-	demand   demandMonitor
 	shedding sheddingState
 	// hotShare is the share of hot slots in the recent starts.
 	hotShare float64
@@ -87,10 +95,6 @@ func (c *Controller[T]) Admit(request Request, operation *T) {
 
 // Update adapts the window and the queue. It follows each interval of the DelayMeter.
 func (c *Controller[T]) Update(now time.Duration, feedback Feedback) {
-	isRising := c.demand.recordDemand(now, c.Queue.waitingCost, c.Window.inFlightCost)
-	if isRising && c.Window.IsCongested() && c.exceedsStandingWait() {
-		c.sheddingEnd = now + SheddingDuration
-	}
 	switch {
 	case !c.isShedding() && !feedback.IsMajoritySaturated: // A site with a higher target would displace the others.
 		c.shedding = notShedding
@@ -138,16 +142,12 @@ func (c *Controller[T]) wouldBeLate(request *Request) bool {
 	return request.isLate(c.now + 2*c.getDelay())
 }
 
-func (c *Controller[T]) exceedsStandingWait() bool {
-	return float64(c.Queue.waitingCost) > c.Window.releaseRate*standingWait.Seconds()
-}
-
 // isExpired keeps MaxWait for hot slots and on slow links, where light sessions wait for long too. It then only removes
 // what is left of the long queue.
 func (c *Controller[T]) isExpired(request *Request) bool {
 	isLimitedByProcessors := c.shedding == sheddingAllSlots && !c.Window.isLimitedByLinks
 	hasShortWait := c.isShedding() && c.Window.IsCongested() && (isLimitedByProcessors || c.Queue.waitingCount > 4*c.getQueueLimit())
-	return request.IsExpired(c.now) || hasShortWait && c.now-request.ArrivalTime > standingWait
+	return request.IsExpired(c.now) || hasShortWait && c.now-request.ArrivalTime > sheddingWait
 }
 
 func (c *Controller[T]) refuseExpired(request *Request, operation *T) {

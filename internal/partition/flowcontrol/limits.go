@@ -38,7 +38,7 @@ type regulation struct {
 var regulations = [...]regulation{
 	// A slow replica has the time to redirect its clients.
 	notShedding: {
-		targets:      Delays{Majority: 50 * time.Millisecond, Own: 300 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 40 * time.Millisecond, Own: 300 * time.Millisecond, Link: linkTarget},
 		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
 	},
 	sheddingAllSlots: {
@@ -89,10 +89,8 @@ const (
 	MaxWaitingCount = 22 << 10
 	// expiryInterval is the period of the check of MaxWait, which visits every waiting session.
 	expiryInterval = 20 * time.Millisecond
-	// Clients that slow down have a bounded demand. Others raise it by minDemandGrowth in risingPeriodCount periods of demandPeriod.
-	minDemandGrowth, risingPeriodCount, demandPeriod = 1.05, 4, 250 * time.Millisecond
-	// standingWait is the longest wait that such clients keep.
-	standingWait = 100 * time.Millisecond
+	// A refusal shows that the clients do not slow down, and starts shedding. The wait is then at most sheddingWait.
+	sheddingWait = 100 * time.Millisecond
 	// The queue is then short: one operation for shortQueueDivisor units in flight.
 	shortQueueDivisor = 32
 	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
@@ -102,8 +100,8 @@ const (
 	quantum = 8
 	// An operation starts once its session has saved up its cost or maxRequiredDeficit, so the largest do not starve.
 	maxRequiredDeficit = 8 * quantum
-	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast standingWait.
+	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast sheddingWait.
 	// After borrowingDelay, a session with at most maxBorrowerLength operations may therefore owe maxRequiredDeficit.
-	borrowingDelay    = standingWait / 2
+	borrowingDelay    = sheddingWait / 2
 	maxBorrowerLength = quantum / 2
 )

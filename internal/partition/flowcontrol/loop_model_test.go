@@ -73,18 +73,27 @@ func TestOverloadUsesTheCapacityAndCausesNoTimeout(t *testing.T) {
 	}
 }
 
-func TestSlightOverloadKeepsNoLongQueue(t *testing.T) {
+// The queue reaches its limit in second 3.
+func TestSlightOverloadKeepsNoLongQueueAfterItsFirstRefusal(t *testing.T) {
 	seconds := runLoopModel(offerModelRate, func(time.Duration) int { return modelRate * 9 / 10 })
 	if slices.ContainsFunc(seconds[4:], func(second modelSecond) bool { return second.highestLatency > 350*time.Millisecond }) {
 		t.Errorf("the seconds are %+v; expected at most 350 ms from second 4", seconds)
 	}
 }
 
-// The clients keep 0.8 s of work unanswered.
+// The clients keep up to 0.8 s of work unanswered, and start at once or over several seconds.
 func TestClosedLoopIsSlowedDownWithoutRefusals(t *testing.T) {
-	const capacity, concurrency = 20, 16_000
-	seconds := runLoopModel(func(unansweredCount int) int { return min(concurrency-unansweredCount, 100) }, func(time.Duration) int { return capacity })
-	if slices.ContainsFunc(seconds[:], func(second modelSecond) bool { return second.refusedCount > 0 }) || seconds[9].answeredCount < 950*capacity {
-		t.Errorf("the seconds are %+v; expected no refusal, and 95%% of the capacity", seconds)
+	const capacity = 20
+	for _, concurrency := range []int{8000, 16_000} {
+		for _, rampStepCount := range []int{1, 2000, 4000} {
+			stepCount := 0
+			seconds := runLoopModel(func(unansweredCount int) int {
+				stepCount++
+				return min(concurrency*min(stepCount, rampStepCount)/rampStepCount-unansweredCount, 100)
+			}, func(time.Duration) int { return capacity })
+			if slices.ContainsFunc(seconds[:], func(second modelSecond) bool { return second.refusedCount > 0 }) || seconds[9].answeredCount < 950*capacity {
+				t.Errorf("with %d clients that start in %d ms, the seconds are %+v; expected no refusal, and 95%% of the capacity", concurrency, rampStepCount, seconds)
+			}
+		}
 	}
 }

@@ -76,10 +76,10 @@ func (s *slotQueue[T]) selectSession(now time.Duration) *sessionQueue[T] {
 // FairQueue serves slots by deficit round robin, and the sessions of each slot likewise. So neither many connections on one
 // slot nor a deep pipeline delay the others. A session's operations stay in order, so it waits at one slot at a time.
 type FairQueue[T any] struct {
-	sessions                  map[Session]*sessionQueue[T]
-	slots                     map[uint16]*slotQueue[T]
-	round                     []*slotQueue[T] // in order of service
-	waitingCount, waitingCost int
+	sessions     map[Session]*sessionQueue[T]
+	slots        map[uint16]*slotQueue[T]
+	round        []*slotQueue[T] // in order of service
+	waitingCount int
 }
 
 // GetLength returns the number of waiting operations.
@@ -109,7 +109,7 @@ func (f *FairQueue[T]) HasCapacity(request *Request, length int) bool {
 
 // Push appends a copy of operation to the queue of its session.
 func (f *FairQueue[T]) Push(request Request, operation *T) {
-	f.waitingCount, f.waitingCost = f.waitingCount+1, f.waitingCost+request.Cost
+	f.waitingCount++
 	if q := f.sessions[request.Session]; q != nil {
 		q.waiting = append(q.waiting, entry[T]{request, *operation})
 		return
@@ -203,7 +203,6 @@ func (f *FairQueue[T]) RemoveOldest(shouldRemove func(*Request) bool, handle fun
 
 // removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from its round.
 func (f *FairQueue[T]) removeFirst(q *sessionQueue[T], handle func(*Request, *T)) (isEmpty bool) {
-	f.waitingCost -= q.waiting[0].Cost
 	handle(&q.waiting[0].Request, &q.waiting[0].operation)
 	q.waiting[0], q.waiting = entry[T]{}, q.waiting[1:]
 	f.waitingCount--
