@@ -16,8 +16,14 @@ func (m *Machine) stopOnExecutionError(position order.Position, err error) {
 		m.flushBeforeFailure()
 		m.store.StopOnMalformedRow(fmt.Errorf("partition %d cannot execute the write committed at %v: %w", m.options.Partition, position, err))
 	}
-	m.options.OnFailure(fmt.Errorf("%w: partition %d cannot decode the write committed at %v: %w; run the release that wrote it",
-		store.ErrVersion, m.options.Partition, position, err))
+	if errors.Is(err, command.ErrWrongVerdict) {
+		err = fmt.Errorf("partition %d has an internal error at the transaction committed at %v: %w; keep the data directory and report this message",
+			m.options.Partition, position, err)
+	} else {
+		err = fmt.Errorf("%w: partition %d cannot decode the write committed at %v: %w; run the release that wrote it",
+			store.ErrVersion, m.options.Partition, position, err)
+	}
+	m.options.OnFailure(err)
 	select {}
 }
 

@@ -36,3 +36,12 @@ func TestUndecodablePayloadStopsTheMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestWrongVerdictIsNotReportedAsAFormatVersion(t *testing.T) {
+	failures := make(chan error)
+	m := &Machine{options: Options{OnFailure: func(err error) { failures <- err }}}
+	go m.stopOnExecutionError(order.Position{Epoch: 1, Timestamp: 1}, command.ErrWrongVerdict)
+	if err := <-failures; !errors.Is(err, command.ErrWrongVerdict) || errors.Is(err, store.ErrVersion) {
+		t.Errorf("the failure is %v, expected ErrWrongVerdict without ErrVersion", err)
+	}
+}
