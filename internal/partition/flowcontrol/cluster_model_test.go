@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/liveness"
 	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -33,6 +35,9 @@ type modelSite struct {
 	receivedCount, doneCount int
 	firstRefusalTime         time.Duration // zero before that refusal
 	answeredCount            int
+	// The model records the decision of redirector, and moves no client.
+	redirector    liveness.Redirector
+	hasRedirected bool
 }
 
 // clusterModel has rates in operations a second at each site.
@@ -134,7 +139,20 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		site.peerFeedback.Link = 200 * time.Millisecond
 	}
 	site.finishStep(step)
+	m.updateRedirector(index, end)
 	site.stepEnd = max(end, now+time.Millisecond)
+}
+
+func (m *clusterModel) updateRedirector(index int, now time.Duration) {
+	var voters [modelSiteCount]liveness.Voter
+	for other := range m.sites {
+		site := &m.sites[other]
+		voters[other] = liveness.Voter{Site: knowledge.Site(other), BacklogDelay: site.meter.GetDelay(), RoundTrip: 2 * modelOneWay, IsCongested: site.IsSaturated()}
+	}
+	voters[0], voters[index] = voters[index], voters[0]
+	site := &m.sites[index]
+	site.redirector.Update(now, &liveness.View{Self: voters[0], Peers: voters[1:], SiteCount: modelSiteCount, IsAwaited: true, IsVoter: true})
+	site.hasRedirected = site.hasRedirected || site.redirector.IsRedirecting()
 }
 
 func (m *clusterModel) getMajorityDelay() time.Duration {
@@ -203,6 +221,26 @@ func TestGoodputUnderOverloadStaysAtTheCapacity(t *testing.T) {
 		if usedShare, _ := m.summarizeSeconds(3); usedShare < 0.92 || lowestShare < 0.85 {
 			t.Errorf("%s: %.2f of the capacity is used, and %.2f in the worst second; expected 0.92 and 0.85", name, usedShare, lowestShare)
 		}
+	}
+}
+
+func TestOverloadOfAllSitesCausesNoRedirection(t *testing.T) {
+	for _, capacity := range []int{200, 500, 1200} {
+		m := clusterModel{offeredRate: 2400, capacity: capacity, meanStall: 12 * time.Millisecond}
+		m.runModel()
+		for index := range m.sites {
+			if m.sites[index].hasRedirected {
+				t.Errorf("with capacity %d, site %d has redirected its clients; expected no redirection", capacity, index)
+			}
+		}
+	}
+}
+
+func TestRecoveryAfterSlowLinksDoesNotOvershoot(t *testing.T) {
+	m := clusterModel{offeredRate: 47_000, capacity: 8000, lastSlowSite: modelSiteCount, slowLinksDuration: 700 * time.Millisecond}
+	m.runModel()
+	if usedShare, latency := m.summarizeSeconds(5); usedShare < 0.9 || latency > 350*time.Millisecond {
+		t.Errorf("%.2f of the capacity is used at a p99 of %v; expected 0.9 and 350 ms", usedShare, latency)
 	}
 }
 

@@ -35,11 +35,11 @@ func newLatencyModel() *latencyModel {
 func TestFailoverAndPauseDelayNoStart(t *testing.T) {
 	m := newLatencyModel()
 	m.runLoad(time.Second, 30)
+	m.TakeLongestWait() // The load exceeds InitialSize in its first round trip.
 	m.latency = 700 * time.Millisecond
 	m.runLoad(time.Second, 30)
 	m.latency = 150 * time.Millisecond
 	m.runSteps(time.Millisecond, 5*time.Second, nil)
-	m.TakeLongestWait()
 	if m.runLoad(time.Second, 30); len(m.started) != m.arrivalCount || m.TakeLongestWait() > 0 {
 		t.Errorf("%d of %d operations have started; expected all, and none after a wait", len(m.started), m.arrivalCount)
 	}
@@ -52,14 +52,36 @@ func TestOperationsThatWaitForAnotherSiteDoNotBlockTheWindow(t *testing.T) {
 	}
 }
 
+func TestLoopThatCatchesUpAfterEachPreemptionKeepsItsWindow(t *testing.T) {
+	m := newLatencyModel()
+	m.getMajorityDelay = func() time.Duration { return 0 }
+	offerLoad := func() { m.admitOperations(100, 1000, 1); m.answerOperations() }
+	for range 200 {
+		m.runSteps(time.Millisecond, 30*time.Millisecond, offerLoad)
+		m.runSteps(2*time.Millisecond, time.Millisecond/2, offerLoad)
+	}
+	if size := m.Window.GetSize(); size < InitialSize || len(m.started) != m.arrivalCount {
+		t.Errorf("the size is %d, and %d of %d operations have started; expected at least %d, and all", size, len(m.started), m.arrivalCount, InitialSize)
+	}
+}
+
+// Replicas would otherwise keep each other saturated after the end of an overload.
+func TestSaturationOfPeersDoesNotMakeAnIdleReplicaSaturated(t *testing.T) {
+	d := newDriver()
+	d.peerFeedback.IsMajoritySaturated, d.getMajorityDelay = true, func() time.Duration { return 100 * time.Millisecond }
+	if d.runSteps(time.Second, 0, nil); !d.Window.IsCongested() || d.IsSaturated() {
+		t.Errorf("IsCongested is %t and IsSaturated is %t; expected true and false", d.Window.IsCongested(), d.IsSaturated())
+	}
+}
+
 func TestEachDelayShrinksTheWindowUntilItEnds(t *testing.T) {
-	const long = 500 * time.Millisecond
+	const long = 100 * time.Millisecond
 	for name, test := range map[string]struct {
 		majorityDelay, linkDelay, stepDuration time.Duration
 		maxInFlight                            int
 	}{
 		"majority":  {majorityDelay: long, maxInFlight: minSize + regulations[sheddingAllSlots].overdraft},
-		"own steps": {stepDuration: long, maxInFlight: minSize + regulations[sheddingAllSlots].overdraft},
+		"own steps": {stepDuration: 5 * long, maxInFlight: minSize + regulations[sheddingAllSlots].overdraft},
 		"links":     {linkDelay: long, maxInFlight: minSize},
 	} {
 		m := newLatencyModel()

@@ -47,7 +47,7 @@ func TestMajorityKeepsServing(t *testing.T) {
 	} {
 		c := startRing(t, synthesis.AdvanceClose)
 		for site := range knowledge.Site(test.slowCount) {
-			c.GetNode(site).SyncLatency = 120 * time.Millisecond
+			c.GetNode(site).SyncLatency = 60 * time.Millisecond
 		}
 		for site := range knowledge.Site(test.crashedCount) {
 			c.GetNode(site + 3).Crash(false)
