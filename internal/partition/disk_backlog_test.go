@@ -13,10 +13,18 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
+// evictedRows is an unstarted partition whose store exceeds its cache.
+type evictedRows struct {
+	driver *Partition
+	disk   *disktest.Disk
+	keys   []string
+}
+
+func newEvictedRows(t *testing.T) evictedRows {
 	const keyCount, cacheBytes = 2000, 256 << 10
 	disk := disktest.New(1)
 	machine, _, err := statemachine.Open("store", statemachine.Options{FileSystem: disk})
@@ -32,7 +40,7 @@ func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
 
 	machine, _, err = statemachine.Open("store", statemachine.Options{FileSystem: disk, Cache: store.NewCache(cacheBytes)})
 	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, machine.Close()) }()
+	t.Cleanup(func() { testutil.RequireNoError(t, machine.Close()) })
 	driver := newUnstartedPartition(t)
 	driver.options.Machine = machine
 	var evictedKeys []string
@@ -41,32 +49,57 @@ func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
 			evictedKeys = append(evictedKeys, key)
 		}
 	}
-	isRefused := func(words ...string) bool {
-		var reply operation.Reply
-		driver.refuseAdmitted(&submission{operation: compileOperation(t, words...), done: func(received operation.Reply) { reply = received }})
-		return reply.Reason == operation.ReasonDiskBacklog
-	}
-	lastKey := evictedKeys[len(evictedKeys)-1]
-	if isRefused("GET", lastKey) {
-		t.Fatal("a read is refused while the disk is idle")
-	}
+	return evictedRows{driver, disk, evictedKeys}
+}
 
+// blockReads requests the first half of the keys, and blocks the disk until releaseReads is called.
+func (r evictedRows) blockReads(t *testing.T) (releaseReads func()) {
 	isReading, isReleased := make(chan struct{}), make(chan struct{})
 	reportRead, releaseReads := sync.OnceFunc(func() { close(isReading) }), sync.OnceFunc(func() { close(isReleased) })
-	defer releaseReads()
-	disk.FailReads(func(errorfs.Op) bool {
+	t.Cleanup(releaseReads)
+	r.disk.FailReads(func(errorfs.Op) bool {
 		reportRead()
 		<-isReleased
 		return false
 	})
-	for _, key := range evictedKeys[:len(evictedKeys)/2] {
-		machine.Prefetch(nil, compileOperation(t, "GET", key).Payload)
+	for _, key := range r.keys[:len(r.keys)/2] {
+		r.driver.options.Machine.Prefetch(nil, compileOperation(t, "GET", key).Payload)
 		testutil.ReceiveValue(t, isReading)
 	}
+	return releaseReads
+}
+
+func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
+	rows := newEvictedRows(t)
+	isRefused := func(words ...string) bool {
+		var reply operation.Reply
+		rows.driver.refuseAdmitted(&submission{operation: compileOperation(t, words...), done: func(received operation.Reply) { reply = received }})
+		return reply.Reason == operation.ReasonDiskBacklog
+	}
+	lastKey := rows.keys[len(rows.keys)-1]
+	if isRefused("GET", lastKey) {
+		t.Fatal("a read is refused while the disk is idle")
+	}
+	releaseReads := rows.blockReads(t)
 	testutil.WaitUntil(t, "a read of an evicted row is refused", func() bool { return isRefused("GET", lastKey) })
 	if isRefused("GET", "absent") || isRefused("INCR", lastKey) {
 		t.Error("a write, or a read that needs no disk, is refused")
 	}
 	releaseReads()
 	testutil.WaitUntil(t, "the read is accepted", func() bool { return !isRefused("GET", lastKey) })
+}
+
+func TestReadOfAnEvictedRowWaitsForAShortDiskBacklog(t *testing.T) {
+	rows := newEvictedRows(t)
+	rows.blockReads(t)
+	testutil.WaitUntil(t, "the disk is behind", rows.driver.options.Machine.IsPrefetchBacklogged)
+	var reply operation.Reply
+	read := compileOperation(t, "GET", rows.keys[len(rows.keys)-1])
+	rows.driver.admitOperations([]submission{{operation: read, done: func(received operation.Reply) { reply = received }}})
+	knownissue.ExpectFailure(t, func() error {
+		if reply.Reason == operation.ReasonDiskBacklog {
+			return fmt.Errorf("the read gets %q at its arrival; expected a wait in the admission queue", reply.Data)
+		}
+		return nil
+	})
 }
