@@ -56,3 +56,5 @@ These are looser, and cannot be restored without the deleted mechanisms:
 | `TestEachDelayShrinksTheWindowUntilItEnds` | Own steps of 100 ms; recovery within 2 s | 500 ms; 3 s |
 | `TestSlowestSiteCommitsDuringABulkLoadElsewhere` as the only test of that case | A model also required a start at the slowest site in every second | Refusals are unbounded in the first 4 s |
 | `TestStarvedReplicaThatHasLostItsVoteDelaysNoOtherSite`, and the stutter tests | A learner period | The outcome at other sites. No command is submitted at a redirecting site in the protocol simulator |
+
+The first of these weakens a promise. Fault tolerance returns sooner, since the vote is required after 12 s instead of 20. But the site's clients keep a further hop, and `safe-to-stop` does not count the node, for as long as the overload lasts.
