@@ -128,7 +128,7 @@ var expiryMutations = []mutation{
 	{"rule T13: time bounds commits without witnesses", "areTimeBoundsWitnessed",
 		"return witnesses.Count() >= r.getMajority()", "return witnesses.Count() >= r.getMajority()-1",
 		"consensus/replica.TestAcceptorWaitsForTimeBoundsWitnesses"},
-	{"rule T13: time bounds of version 5 needs witnesses", "AreTimeBoundsUnconfirmed",
+	{"rule T13: time bounds of version 3 need witnesses", "AreTimeBoundsUnconfirmed",
 		"getPayloadRules(timeBounded).hasClockChecks &&", "getPayloadRules(timeBounded).hasTimeBounds &&",
 		"partition.TestOnlyUnconfirmedTimeBoundsOfThisVersionNeedWitnesses"},
 	{"rule T14: a read reports an unknown time", "isRefusedForUnknownTime",

@@ -101,9 +101,9 @@ func TestOnlyUnconfirmedTimeBoundsOfThisVersionNeedWitnesses(t *testing.T) {
 	if !timeBoundsWriter.NeedsTimeBoundsWitnesses(unconfirmed) {
 		t.Error("an unconfirmed stamp needs no witnesses")
 	}
-	unconfirmed[0] = 5<<4 | unconfirmed[0]&0xf
+	unconfirmed[0] = 3<<4 | unconfirmed[0]&0xf
 	for name, timeBounded := range map[string][]byte{
-		"version 5": unconfirmed, "confirmed": addTimeBoundsToCommand(1, "EXPIRE", "a", "5"), "absolute": addTimeBoundsToCommand(0, "EXPIREAT", "a", "5"),
+		"version 3": unconfirmed, "confirmed": addTimeBoundsToCommand(1, "EXPIRE", "a", "5"), "absolute": addTimeBoundsToCommand(0, "EXPIREAT", "a", "5"),
 	} {
 		if timeBoundsWriter.NeedsTimeBoundsWitnesses(timeBounded) {
 			t.Errorf("the stamp %q needs witnesses", name)
