@@ -220,7 +220,7 @@ def parse_arguments() -> argparse.Namespace:
     for command in run, load:
         command.add_argument("--workload", type=resolve_path, default=hosts.ROOT / "workloads" / "booking.json", help="a booking workload with the sites of HOSTS_FILE")
         command.add_argument("--keys", type=int, default=60_000_000, help="order records to preload")
-        command.add_argument("--setup-s", type=int, default=15, help="time before each case in which the generators connect and open their sales")
+        command.add_argument("--setup-s", type=int, default=30, help="time before each case in which the generators connect and open their sales")
         command.add_argument("--case", action="append", default=[],
                              help=f"'NAME SECONDS WARMUP_SECONDS [FLAGS OF onetrip bench]', with a NAME that is new to the cluster; without any, {DEFAULT_CASES}")
     return parser.parse_args()
