@@ -9,6 +9,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A check of backups under the mixed load](design/backup-check.md)
 - [A backup is one consistent cut](design/backup-cut.md)
 - [The baseline](design/baseline.md)
+- [The batching interval](design/batching-interval.md)
 - [How the benchmark checks answers](design/benchmark-checks.md)
 - [The benchmark's load generator](design/benchmark-generator.md)
 - [The benchmark's tests on a stalled machine](design/benchmark-test-clock.md)
@@ -29,7 +30,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A cluster time that follows no step of the wall clocks](design/clock-steps.md)
 - [DBSIZE and SCAN through cluster clients](design/cluster-key-counts.md)
 - [What grows with the cluster](design/cluster-size.md)
+- [Cluster version 3](design/cluster-version-3.md)
 - [Cluster versions](design/cluster-versions.md)
+- [Reads of rows that are only on disk](design/cold-reads.md)
 - [The commands of collections](design/collection-commands.md)
 - [Collections in the executor, the sweep and transfers](design/collection-rows.md)
 - [Collections as counted B+trees of rows](design/collections.md)
@@ -54,9 +57,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [When to seal](design/failure-policy.md)
 - [Fault tests on real processes](design/fault-tests.md)
 - [Stacks, threads and locks under load](design/fiber-stacks.md)
+- [One window at the pace of a majority](design/flow-control.md)
 - [The cost of a client's request](design/front-end.md)
 - [Deadlines from a node whose clocks all stood still](design/frozen-clocks.md)
 - [Proposals far ahead of the clock](design/future-proposals.md)
+- [A Go client](design/go-client.md)
 - [Separating the guides from the reference](design/guides-and-reference.md)
 - [Hot and cold rows](design/hot-and-cold-rows.md)
 - [Reads of hot keys](design/hot-reads.md)
@@ -68,6 +73,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The cost of ordering a proposal](design/key-owners.md)
 - [Key patterns are checked at the client's node, and travel with scripts and tokens](design/key-permissions.md)
 - [Large payloads on slow links](design/large-payloads.md)
+- [Live migration from Redis](design/live-migration.md)
 - [The local cluster's supervisor](design/local-cluster.md)
 - [Local reads](design/local-reads.md)
 - [The log's layout](design/log-layout.md)
@@ -109,6 +115,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The structure of the replica](design/replica-structure.md)
 - [The allocations of replication](design/replication-allocations.md)
 - [One deadline for each request](design/request-deadline.md)
+- [The CPU of a request's path](design/request-path-cpu.md)
 - [Restarting with 12 million keys](design/restart-time.md)
 - [Restarted replicas](design/restarted-replicas.md)
 - [Refusing clients during a restore](design/restore-phase.md)
@@ -116,15 +123,19 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A site that returns, and a sale that opens](design/returning-site.md)
 - [The roofline of the full load](design/roofline.md)
 - [Forwarding commands](design/router.md)
+- [Threads that wait beside idle processors](design/run-queue-waits.md)
 - [A replica and a copy of its disk run at once](design/running-disk-copies.md)
 - [Saturation](design/saturation.md)
+- [The scheduler and the transactions as packages](design/scheduler-and-transaction-packages.md)
 - [Witnesses, advance closes, early votes and mixtures](design/scheme-trade-offs.md)
 - [A second path against packet loss](design/second-path.md)
 - [TLS and logins](design/security.md)
+- [Shard addresses that show the owners](design/shard-topology.md)
 - [One test binary for many mutants](design/shared-mutant-binaries.md)
 - [The deterministic simulator](design/simulator.md)
 - [Links that carry less than the load](design/slow-links.md)
 - [A slow replica stands by](design/slow-replica.md)
+- [A slow replica keeps voting, and redirects its clients](design/slow-replicas-keep-voting.md)
 - [RENAME, INCRBYFLOAT, KEYS, TIME, ROLE and WAIT](design/small-commands.md)
 - [Sorted layers instead of Pebble](design/sorted-layers.md)
 - [Epochs under static cuts](design/static-cuts.md)
@@ -145,6 +156,8 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [CHECK or TOKEN without MULTI, and refusals of resent writes](design/unqueued-guards.md)
 - [Unreadable data](design/unreadable-data.md)
 - [Flushes without a sync](design/unsynced-flushes.md)
+- [Verdicts of separable transactions](design/verdicts.md)
+- [The version table](design/version-table.md)
 - [Thread wake-ups](design/wakeups.md)
 - [The witness optimum, and which facts to require](design/witness-synthesis.md)
 
@@ -185,6 +198,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the step to a partner's clock, and of two refusals](reviews/late-clock-and-token-fixes.md)
 - [Review of the fixes for libraries, and of five earlier commits](reviews/library-fixes.md)
 - [Review of the listings at a cut, and of rows O3 to O7](reviews/listings-and-outages.md)
+- [Review of `import --follow`](reviews/live-migration.md)
 - [Four open liveness findings](reviews/liveness-findings.md)
 - [Review of local reads](reviews/local-reads.md)
 - [Review of the master of ioredis without its library name](reviews/master-of-unnamed-ioredis.md)
@@ -195,6 +209,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Test of the operator's tools at 05be01f4](reviews/operator-tools-at-05be01f4.md)
 - [Review of the order after `-UNKNOWN`](reviews/order-after-unknown.md)
 - [Review of the fixes of outages](reviews/outage-fixes.md)
+- [Owners, the Go client, `slots top` and cluster version 3](reviews/owners-go-client-and-version-3.md)
 - [Review of key patterns, the role monitor and diagnosis](reviews/permissions-and-diagnosis.md)
 - [Review of two fixes for late refusals](reviews/piece-window-and-expired-throttle.md)
 - [Review of `backup --follow` and `restore --until`](reviews/point-in-time-recovery.md)
@@ -228,8 +243,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of token scopes, long tokens, `TIME` in scripts and the limits](reviews/token-scopes-and-script-time.md)
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
+- [Verdicts on real processes](reviews/verdicts-on-real-processes.md)
 - [Review of watched reads of one slot, moved tokens and replaced tests](reviews/watched-reads-and-moved-tokens.md)
 - [Where the time goes at full size](reviews/where-the-time-goes.md)
+- [The window, redirection and reads from disk](reviews/window-and-redirection.md)
+- [The phases of a write at full size](reviews/write-phases-at-full-size.md)
 
 ## Bugs
 
@@ -300,6 +318,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A cut had only the later of two unrelated writes](bugs/cut-has-later-of-unrelated-writes.md)
 - [One cut link blocked a reconfiguration](bugs/cut-link-blocks-reconfiguration.md)
 - [A resumed move chose a damaged copy of the log](bugs/damaged-log-copy-is-chosen.md)
+- [A site with a delegate was limited to about 2,200 writes a second](bugs/delegate-limits-its-site.md)
 - [Keys whose long values were deleted keep slowing pipelines](bugs/deleted-long-values-slow-pipelines.md)
 - [Deleted values keep their disk space](bugs/deleted-values-keep-disk-space.md)
 - [A short stall refused a command while a majority served](bugs/detour-refused-after-short-stall.md)
@@ -497,9 +516,11 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A test failed with "Background save already in progress"](bugs/redis-save-refused-in-test.md)
 - [A refund to a fraction, or after BITOP, is dropped](bugs/refund-is-dropped.md)
 - [One command on a tree of refunds stalled its partition](bugs/refund-tree-stalls-partition.md)
+- [Refunds stay late after a spike](bugs/refunds-do-not-recover.md)
 - [After an oversized request, an idle connection counted as stalled](bugs/refused-request-counts-as-stall.md)
 - [Importing a corrected counter lost a refund](bugs/rejected-counter-loses-refunds.md)
 - [A returning node stopped a site behind a cut link](bugs/relay-without-data.md)
+- [Waiters at another node time out after their data](bugs/remote-waiters-time-out.md)
 - [Connections under a removed CA stayed open](bugs/removed-authority-keeps-connections.md)
 - [A node that was to be removed could not restart](bugs/removed-node-cannot-restart.md)
 - [A removed node kept keys and values in its log](bugs/removed-node-keeps-log.md)
