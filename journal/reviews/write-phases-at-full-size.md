@@ -75,3 +75,99 @@ The second run lost more time: 7 to 11% on average against 1 to 6%, and up to 67
 
 It did not collapse. With carts, every replica lagged by over 465 ms and a write waited 110 to 135 ms for its order, even where the replica's own backlog was 4 ms: flow control cannot remove the convoy.
 At twice the rates, nodes saturated at about 56,000 executions a second. The planner switched schemes two or three times in 17 s, after noise in the stalls.
+
+## With verdicts
+
+The same size and load on other machines, with the window, redirection, early verdicts, the batching interval and `shard_topology = "owners"`. One run of 25 s each; 10 core-hours.
+
+| Case | Refused | Floors | µs a write at a replica |
+| --- | --- | --- | --- |
+| No carts | 0.4%, all at one site | 1.37 / 2.55 | 35 |
+| A tenth of carts | 26 commands | 1.61 / 3.60 | 38 |
+| The same through client addresses | 0.009% | 2.21 / 10.0 | 40 |
+| Twice the rates with carts, from six generators | 31% | 2.06 / 5.05 | 39 |
+
+The first row found a bug that 06045ccd has too: a site with a delegate was paced by its idle links (2a557445).
+I took the second row as a sign that the full size would be carried. That was wrong: this trial had 4 million keys and no machine above 22% stolen time.
+
+## At full size, alternately with 06045ccd
+
+35 machines and 60 million keys, as in the first section; 101 core-hours. Each run has a new cluster and preload, and cases of 18 to 35 s. Tokens expire only in its later cases.
+The new code is a59bbe2f in the first run and e7f39e72 in the others. In every run the machines lost 6 to 11% of their time on average, and the worst 49 to 67%.
+06045ccd ran with `--routing direct` in place of the owners. A cell has the share of commands without an answer, and a write's mean / p99 in floors. No check found a wrong answer.
+
+| Case | New | 06045ccd |
+| --- | --- | --- |
+| A twentieth, carts; one run | None, 1.19 / 2.09 | None, 1.21 / 2.04 |
+| Owners, no carts; one run | **None, 1.41 / 2.75** | 12%, 1.75 / 7.95 |
+| Owners, a tenth of carts | 9%, 2.54 / 7.7 (six generators); 21%, 3.33 / 18.6; 20%, 3.52 / 15.4 | 43%, 3.94 / 13.7; 36%, 3.70 / 12.5; 39%, 4.04 / 13.2 |
+| Client addresses, a tenth of carts | 27%, 5.39 / 18.2; 18%, 4.76 / 15.7; 22%, 7.27 / 21.3 | 38%, 3.84 / 11.2; 36%, 3.88 / 10.7; 38%, 4.02 / 11.5 |
+| Twice the rates, carts; one run | 71%, 3.07 / 13.6 (six generators) | 76%, 3.43 / 12.8 |
+
+The two runs with six generators lacked a site's load and record, since its setup took over 17 s beside a starved node. Their checks were inconclusive.
+With carts the new code refuses about half as much, but **its p99 is worse, and through client addresses its mean too.** It gave up to 37,000 `-NOQUORUM` and 752 `-UNKNOWN` in a case, and 06045ccd up to 2,300 and 257.
+
+The third run of the new code:
+
+| | plain | owners | client |
+| --- | --- | --- | --- |
+| Flags | `--history-limit 60000` | `--history-limit 60000 --cart-share 0.1` | `--routing client --history-limit 60000 --cart-share 0.1` |
+| Checks | passed | passed | passed |
+| Writes; reads answered a second | 149,800; 400,288 | 121,070; 318,030 | 106,795; 322,333 |
+| Commands without an answer, % | 0.000 | 20.210 | 22.046 |
+| Errors, with the warm-up | none | 391 noquorum, 3,289,133 overloaded, 79 unknown | 2,191 noquorum, 2,236,901 overloaded, 752 unknown |
+| A write in floors: mean; typical; slowest 1% | 1.41; 1.31; 2.75 | 3.52; 2.77; 15.43 | 7.27; 6.24; 21.28 |
+| A write in ms: mean; typical; slowest 1% | 175; 164; 355 | 427; 340; 1,729 | 882; 775; 2,490 |
+| Its limit in ms, at 1.03 floors | 128 | 127 | 127 |
+| **Its phases in ms: mean; slowest 1%** |  |  |  |
+| The generator's lateness | 0.8; 4 | 0.9; 5 | 0.8; 3 |
+| To its node and back | 5.5 | 0.1 | 23.3 |
+| Routing and forwarding | 8.5 | 41.1 | 211.7 |
+| Admission | 0.0; under 1 | 7.8; under 160 | 16.1; under 640 |
+| Wait for a flush, and earlier attempts | 2.4; under 20 | 16.7; under 320 | 27.1; under 640 |
+| Commit | 137.0; under 320 | 167.8; under 320 | 170.6; under 320 |
+| Wait for order | 9.6; under 160 | 85.6; under 1,280 | 125.3; under 1,280 |
+| Execution | 2.7; under 40 | 14.0; under 80 | 19.2; under 80 |
+| Wait behind earlier replies | 8.0; under 160 | 93.4; under 1,280 | 288.3; over 1,280 |
+| All phases at the replica | 151.7 | 291.8 | 358.2 |
+| That mean by node: half; 90%; the last | 151; 189; 444 | 284; 495; 1,059 | 344; 548; 676 |
+| **The nodes' machines in %: mean; highest** |  |  |  |
+| The node computes | 29; 42 | 40; 49 | 40; 46 |
+| The kernel's network and other processes | 16; 19 | 19; 23 | 20; 26 |
+| Waits for the disk | 1; 1 | 0; 1 | 0; 1 |
+| Waits for its host (stolen) | 6; 57 | 7; 53 | 7; 55 |
+| Idle | 48; 64 | 33; 41 | 32; 42 |
+| The disk is busy | 16; 38 | 12; 36 | 12; 22 |
+| Sends, MB/s | 15; 38 | 19; 46 | 18; 22 |
+| The generators' machines are busy | 35; 45 | 33; 47 | 35; 46 |
+| The generators' stolen time | 6; 10 | 6; 17 | 7; 18 |
+| CPU for a write at a replica in µs; the roofline is 11.3 | 38 | 55 | 61 |
+| Largest node, MiB | 3,877 | 4,118 | 4,133 |
+| The last nodes | oregon-1: 444 ms, 2% stolen, 55% busy, lag 701 ms, 1 epochs. singapore-3: 211 ms, 28% stolen, 39% busy, lag 203 ms, 0 epochs | singapore-0: 1,059 ms, 22% stolen, 50% busy, lag 618 ms, 13 epochs. canada-4: 602 ms, 27% stolen, 48% busy, lag 583 ms, 5 epochs | tokyo-2: 676 ms, 2% stolen, 72% busy, lag 943 ms, 4 epochs. ireland-4: 625 ms, 39% stolen, 43% busy, lag 1,068 ms, 5 epochs |
+
+## What stands in the way
+
+- **Carts cost 17 µs more for every write,** 55 against 38, although they are under a twentieth of the writes. That puts a node at 1.6 of the [two cores that it gets](../design/run-queue-waits.md), so the cluster has no reserve. At twice the rates the goodput fell to 83,000 writes/s.
+- **A cart couples the replicas of its site.** The wait for order is 86 ms with carts and 10 without, and in the second run 75 to 86 ms even at replicas whose own backlog was under 7 ms. I infer that their carts wait for the verdicts of the site's slowest replica. With five nodes a site and a few starved machines, several sites have one. A replica could take a late verdict from the same partition at another site sooner.
+- **Moving carts to other sites delays whole connections.** Routing takes 41 ms at the owners and 212 ms through client addresses, and the wait behind earlier replies another 93 and 288 ms.
+- **An overload outlasts its trigger.** In the second run, almost nothing was refused for 13 s. Then a replica on a machine that lost 30% of its time fell seconds behind, four of the five partitions refused, and over 15% were still refused 20 s later. Partitions had up to 5 new epochs in 25 s, and 13 in the third run.
+- **Without carts** a write takes 175 ms against the limit of 128, and 148 at a twentieth of the load. Its CPU is 3.4 times the roofline.
+
+So the next steps are a cart's CPU, verdicts that do not depend on one node, and a site's return from overload. Try them with the full preload: the smaller trial hid all three.
+
+## On one idle machine
+
+32 cores, ring7, three alternating runs of 20 s with the generator of seat holds, of which the last 10 s count. The first two rows are of 1be4a1a7, and the others of e7f39e72. Refusals are those after the warm-up; the second stalled run of the new code refused 112,000 commands during it. The CPU figures suggest that the machine was slower in the first stalled run of both builds.
+
+| Case | New | 06045ccd |
+| --- | --- | --- |
+| One share | 1.083 to 1.085 / 1.33 to 1.34; 0.151 to 0.156 CPU s per 1,000 writes | 1.075 to 1.081 / 1.33 to 1.34; 0.156 to 0.176 |
+| One share of `booking.json` | 1.185 to 1.188 / 1.45; 0.209 to 0.210 | 1.141 to 1.149 / 1.39 to 1.40; 0.222 to 0.261 |
+| Three shares; three nodes stalled for 50, 25 and 10% of the time | 24% of the writes unanswered, 3.96 / 17.5, with 47 `-UNKNOWN`; none, 1.93 / 5.1; none, 1.76 / 4.5 | 15%, 1.98 / 7.1; 18%, 1.80 / 5.6; 16%, 1.71 / 5.3 |
+| 35 nodes, the full load at the owners | None refused; 1.55 / 4.46, 1.35 / 2.10, 1.32 / 1.92 | 16%, 16.4 / 29; none, 1.53 / 5.7; none, 1.53 / 5.9 |
+| 35 nodes, half the load through client addresses, six stalled | 1.52 to 1.54 / 2.9 to 3.4 | 1.55 to 1.91 / 3.2 to 5.7 |
+| 35 nodes, half the load, a tenth of carts | 1.24 to 1.27 / 1.54 to 1.59; 0.276 to 0.277 | 1.24 to 1.28 / 1.64 to 1.76; 0.307 to 0.310 |
+
+The batching interval costs `booking.json` 0.04 floors for a fifth less CPU. I kept it, because CPU is what the shared machines lack.
+
+Also open: `TestMixedLoadUnderRandomFaults -seed 4` failed at 0d440190 with one kind of `-OVERLOADED` after its faults, at an idle window. Nobody found where that request's time went. Later commits change the seed's schedule.
