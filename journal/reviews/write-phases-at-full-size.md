@@ -171,3 +171,9 @@ So the next steps are a cart's CPU, verdicts that do not depend on one node, and
 The batching interval costs `booking.json` 0.04 floors for a fifth less CPU. I kept it, because CPU is what the shared machines lack.
 
 Also open: `TestMixedLoadUnderRandomFaults -seed 4` failed at 0d440190 with one kind of `-OVERLOADED` after its faults, at an idle window. Nobody found where that request's time went. Later commits change the seed's schedule.
+
+## The recorder on the same code
+
+On idle cores at e7f39e72, the history without local reads violated no promise. The one with `max_clock_error = "1ms"` violated one, `majority-commits`: ten commands at healthy sites got `-NOQUORUM`.
+The three that it printed were pipelined on one connection at Mumbai, 3.5 s after Tokyo was cut off; two of them were transactions on several slots. No answer was wrong.
+Both histories had over one new epoch a second, from about their round of moves to the end. A slot migration would explain that, but I did not confirm it. I did not trace the refusals, nor run 06045ccd beside it.
