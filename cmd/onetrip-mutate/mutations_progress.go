@@ -35,4 +35,7 @@ var progressMutations = []mutation{
 	{"progress: a name is first resolved by its first stream", "startPeersLocked",
 		"t.names.prefetchNames(t.getCluster())", "",
 		"network/transport.TestFirstStreamToUnconnectedNodeWaitsForNoLookup"},
+	{"liveness: verify repeats a comparison in an epoch that has ended", "verifyPartition",
+		"advanceTo(answer.NextPosition)", "_ = answer",
+		"testing/nodesim.TestVerifySucceedsDuringEpochSwitch"},
 }

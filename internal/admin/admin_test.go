@@ -202,7 +202,7 @@ func TestVerificationNeedsAgreementOfMajority(t *testing.T) {
 		{[]string{"aa", "aa", "aa"}, "<nil>", "site0, site1, site2"},
 		{[]string{"aa", "", "aa"}, "<nil>", "site1 (timeout)"},
 		{[]string{"aa", "bb", "aa"}, "replicas differ", "site0, site2"},
-		{[]string{"", "", "aa"}, "only 1 of 3 replicas answered; no digest from site0, site1", "site2"},
+		{[]string{"", "", "aa"}, "only 1 of 3 replicas answered; no digest from site0, site1 (site0: timeout)", "site2"},
 	} {
 		verification := newVerification(test.digests...)
 		if err := verification.Check(); !strings.Contains(fmt.Sprint(err), test.expectedError) {

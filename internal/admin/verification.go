@@ -120,8 +120,8 @@ func (v *Verification) Check() error {
 		if _, differingSites, hasMajority := p.CompareReplicas(); len(differingSites) > 0 {
 			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s", p.ID, p.Position, p.FormatGroups()))
 		} else if !hasMajority {
-			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered; no digest from %s",
-				p.ID, p.countAnswers(), len(p.Replicas), strings.Join(p.listMissingSites(), ", ")))
+			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered; no digest from %s%s",
+				p.ID, p.countAnswers(), len(p.Replicas), strings.Join(p.listMissingSites(), ", "), p.formatFirstFailure()))
 		}
 	}
 	return err
@@ -136,6 +136,15 @@ func (p *PartitionDigests) listMissingSites() (sites []string) {
 		}
 	}
 	return sites
+}
+
+func (p *PartitionDigests) formatFirstFailure() string {
+	for _, replica := range p.Replicas {
+		if replica.Error != "" {
+			return fmt.Sprintf(" (%s: %s)", replica.Site, replica.Error)
+		}
+	}
+	return ""
 }
 
 // WriteTable writes one row for each group of equal replicas, and one for each that did not answer.
