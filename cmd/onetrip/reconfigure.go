@@ -41,9 +41,13 @@ run it again to resume.`,
 	command.Flags().BoolVar(&change.AreDisksTrusted, "trust-disks", false,
 		"let a majority with rebooted nodes replace a node; only if no running node's disk was lost or restored since the last reconfigure began")
 	command.Flags().StringVar(&change.Client.Address, "address", "", "admin address of a node that stays, as `host:port` (default: those of the file, in turn)")
-	command.Flags().DurationVar(&change.Timeout, "timeout", 10*time.Minute, "how long to wait for a step that makes no progress")
+	addStepTimeoutFlag(command, &change.Timeout)
 	addCredentialFlags(command, &change.Client.Credentials)
 	return command
+}
+
+func addStepTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
+	command.Flags().DurationVar(timeout, "timeout", 10*time.Minute, "how long to wait for a step that makes no progress")
 }
 
 func printReconfiguration(output io.Writer, cluster *config.Cluster, result admin.ReconfigurationProgress) error {

@@ -26,7 +26,7 @@ func newSlotsCommand() *cobra.Command {
 		}
 		return printReport(&slots)
 	}
-	command.AddCommand(newRebalanceCommand(), newTopCommand())
+	command.AddCommand(newRebalanceCommand(), newTopCommand(), newPinCommand(), newUnpinCommand())
 	return command
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // polledPaths get one idempotent request repeatedly, until it has taken effect.
-var polledPaths = []string{"/init", "/reconfigure", "/roster", RebalancePath, "/data/init", "/data/restore-phase"}
+var polledPaths = []string{"/init", "/reconfigure", "/roster", RebalancePath, PinPath, "/data/init", "/data/restore-phase"}
 
 // newAuditEvent describes request. Its User is the one that the request names, whatever its password.
 func (h *Handler) newAuditEvent(kind audit.Kind, request *http.Request, outcome string) audit.Event {
@@ -101,6 +101,8 @@ func recordActionStart(writer http.ResponseWriter, body any) (mayRun bool) {
 		response.event.Detail = body.Name
 	case RebalanceRequest:
 		response.event.Detail = fmt.Sprint("partitions ", body.Partitions)
+	case PinRequest: // A tag is part of a key.
+		response.event.Detail = fmt.Sprintf("slot %d, partition %d, exclusive %t, unpin %t", body.GetSlot(), body.Partition, body.IsExclusive, body.IsUnpin)
 	case ReconfigurationRequest:
 		response.event.Detail = fmt.Sprintf("%d nodes, dry_run %t, trust_disks %t", len(body.Target.Nodes), body.IsDryRun, body.AreDisksTrusted)
 	}

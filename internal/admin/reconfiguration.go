@@ -60,14 +60,22 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 	if !r.IsDryRun {
 		defer r.sendMemberList(ctx)()
 	}
+	return r.repeatSteps(ctx, r.Target.Nodes, r.requestStep)
+}
+
+// stepRequester asks node for one step.
+type stepRequester func(ctx context.Context, node membership.Node) (ReconfigurationProgress, error)
+
+// repeatSteps is the loop of Run. It starts at the first of nodes.
+func (r *Reconfiguration) repeatSteps(ctx context.Context, nodes []membership.Node, requestStep stepRequester) (ReconfigurationProgress, error) {
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
 	lastStep, lastSlotCount, candidateIndex := "", 0, 0
 	for {
-		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
+		progress, err := requestStep(ctx, nodes[nodeIndex%len(nodes)])
 		if err == nil && len(progress.UnreachableNodes) > 0 && r.Client.Address == "" {
-			r.Client.Bootstrap, candidateIndex = progress.Bootstrap, (candidateIndex+1)%len(r.Target.Nodes)
-			if candidate := r.Target.Nodes[candidateIndex]; !slices.Contains(progress.UnreachableNodes, candidate.Name) {
-				if other, err := r.requestStep(ctx, candidate); err == nil && len(other.UnreachableNodes) == 0 {
+			r.Client.Bootstrap, candidateIndex = progress.Bootstrap, (candidateIndex+1)%len(nodes)
+			if candidate := nodes[candidateIndex]; !slices.Contains(progress.UnreachableNodes, candidate.Name) {
+				if other, err := requestStep(ctx, candidate); err == nil && len(other.UnreachableNodes) == 0 {
 					progress, nodeIndex = other, candidateIndex
 				}
 			}
@@ -76,8 +84,8 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 		case ctx.Err() != nil:
 			return progress, ctx.Err()
 		case errors.Is(err, ErrUnavailable):
-			if nodeIndex++; nodeIndex == len(r.Target.Nodes) && lastWaitReason == "" {
-				return progress, fmt.Errorf("no node of the file can run the change; the last one: %w", err)
+			if nodeIndex++; nodeIndex == len(nodes) && lastWaitReason == "" {
+				return progress, fmt.Errorf("no node can run the change; the last one: %w", err)
 			}
 		case err != nil || r.IsDryRun || len(progress.Steps) == 0:
 			return progress, err

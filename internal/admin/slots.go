@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/admin/telemetry"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
@@ -21,6 +22,15 @@ const (
 // Slots is the division of the hash slots among the partitions.
 type Slots struct {
 	Partitions []PartitionSlots `json:"partitions"`
+	Pins       []PinnedSlot     `json:"pins,omitempty"`
+}
+
+// PinnedSlot is a pin and the state of its slot.
+type PinnedSlot struct {
+	membership.Pin
+	Slot uint16 `json:"slot"`
+	// Owner differs from Partition until the slot has moved.
+	Owner slotmap.PartitionID `json:"owner"`
 }
 
 // PartitionSlots describes the slots of one partition.
@@ -33,7 +43,7 @@ type PartitionSlots struct {
 
 // RebalanceRequest asks for equal shares of the slots.
 type RebalanceRequest struct {
-	// Partitions get the shares, and all others none. Nil selects every partition.
+	// Partitions get the shares, and all others only their pinned slots. Nil selects every partition without an exclusive pin.
 	Partitions []slotmap.PartitionID `json:"partitions"`
 }
 
@@ -54,7 +64,7 @@ func (c Client) AdvanceRebalancing(ctx context.Context, request RebalanceRequest
 	return progress, err
 }
 
-// WriteTable writes one line for each partition.
+// WriteTable writes one line for each partition, and one for each pin.
 func (s *Slots) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	text.WriteString("PARTITION\tSLOTS\tDEPARTING\tRANGES\n")
@@ -68,6 +78,12 @@ func (s *Slots) WriteTable(output io.Writer) error {
 			ranges[index] = fmt.Sprintf("%d-%d", run.First, run.Last)
 		}
 		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", partition.ID, merged.CountSlots(), partition.Departing.CountSlots(), strings.Join(ranges, " "))
+	}
+	if len(s.Pins) > 0 {
+		text.WriteString("\nPINNED TAG\tSLOT\tPARTITION\tEXCLUSIVE\tOWNER\n")
+	}
+	for _, pin := range s.Pins {
+		fmt.Fprintf(&text, "%q\t%d\t%d\t%t\t%d\n", pin.Tag, pin.Slot, pin.Partition, pin.IsExclusive, pin.Owner)
 	}
 	return writeAligned(output, text.String())
 }

@@ -125,7 +125,7 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 		})
 		var departingCount int
 		n.waitUntil(t, "slots are departing", func() bool {
-			_, _ = n.rebalancer.AdvanceRebalancing(t.Context(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
+			_, _ = n.rebalancer.AdvanceRebalancing(t.Context(), n.views.GetMembership(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
 			owners, _ := n.slotOwners.GetSlotOwners(t.Context())
 			departingCount = owners.CountDepartingSlots()
 			return departingCount > 0

@@ -55,7 +55,12 @@ func readShellBlocks(t *testing.T, pageName, heading string) (blocks []string) {
 
 // runProcedures runs shell code on a new cluster. It returns the output, and the names of the nodes.
 func runProcedures(t *testing.T, siteCount int, procedures string) (output string, names []string) {
-	cluster := clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(siteCount, 10*time.Millisecond), IsSecure: true})
+	return runProceduresOnNodes(t, siteCount, 1, procedures)
+}
+
+// runProceduresOnNodes is runProcedures with nodesPerSite nodes at each site.
+func runProceduresOnNodes(t *testing.T, siteCount, nodesPerSite int, procedures string) (output string, names []string) {
+	cluster := clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(siteCount, 10*time.Millisecond), NodesPerSite: nodesPerSite, IsSecure: true})
 	script := fmt.Sprintf("executable=%q SITES= NODES=\ndeclare -A admin_addresses\n", clustertest.BuildExecutable(t))
 	for index, node := range cluster.GetFile().Nodes {
 		script += fmt.Sprintf("SITES+=' site%d' NODES+=' %[2]s' admin_addresses[%[2]s]=%s\n", index, node.Name, node.AdminAddress)

@@ -124,8 +124,10 @@ type Membership struct {
 	// Partitions are in ascending order of ID. The first is never in StateBootstrap.
 	Partitions    []Partition           `json:"partitions"`
 	NextPartition placement.PartitionID `json:"next_partition"`
-	// IsBalanced is set once the active partitions own equal shares of the slots.
+	// IsBalanced is set once each pinned slot is in its partition, and the shared partitions own equal shares of the others.
 	IsBalanced bool `json:"balanced"`
+	// Pins are in ascending order of tag. There are none before cluster version 3.
+	Pins []Pin `json:"pins,omitempty"`
 	// Lineages holds, by site, the lineage that the first partition's node had before this version was proposed, or zero. A node
 	// that still has it has lost no vote on the successor.
 	Lineages []uint64 `json:"lineages,omitempty"`

@@ -25,7 +25,7 @@ const (
 	ActionAwaitReplicas
 	// ActionBootstrap creates the partitions' first epochs, with no slots.
 	ActionBootstrap
-	// ActionRebalance divides all slots among the active partitions.
+	// ActionRebalance moves the pinned slots to their partitions, and divides the others among the shared ones.
 	ActionRebalance
 	// ActionClose is ActionRebalance, after which it makes the partitions refuse slots permanently.
 	ActionClose
@@ -154,11 +154,11 @@ func (p *planner) abandonBootstrap() *Step {
 	return describeStep(step, "abandon the founding of %s")
 }
 
-// beginRetirement selects the partitions that would otherwise need the most moves.
+// beginRetirement selects the partitions that would otherwise need the most moves, and among equals those with the fewest pins.
 func (p *planner) beginRetirement() *Step {
 	active := p.current.GetPartitionIDs(StateActive)
 	slices.SortFunc(active, func(a, b placement.PartitionID) int {
-		return cmp.Or(cmp.Compare(p.countRemovedNodes(a), p.countRemovedNodes(b)), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(p.countRemovedNodes(a), p.countRemovedNodes(b)), cmp.Compare(p.current.countPins(b), p.current.countPins(a)), cmp.Compare(a, b))
 	})
 	step := &Step{Partitions: slices.Sorted(slices.Values(active[min(len(active), p.target.PartitionCount):]))}
 	for _, id := range step.Partitions {
@@ -179,7 +179,7 @@ func (p *planner) rebalanceSlots() *Step {
 		return nil
 	}
 	p.next.IsBalanced = true
-	return &Step{Action: ActionRebalance, Description: fmt.Sprintf("divide the slots evenly among %d partitions", len(p.current.Partitions))}
+	return &Step{Action: ActionRebalance, Description: fmt.Sprintf("divide the slots evenly among %d partitions", len(p.current.ListSharedPartitions()))}
 }
 
 func (p *planner) getSites() knowledge.SiteSet { return knowledge.NewFullSiteSet(len(p.target.Sites)) }

@@ -34,7 +34,10 @@ func (m *Membership) CheckTarget(target *Target) error {
 	if err := m.CheckMemberList(target); err != nil {
 		return err
 	}
-	return m.checkPeerAddresses(target)
+	if err := m.checkPeerAddresses(target); err != nil {
+		return err
+	}
+	return m.checkPinsSurvive(target)
 }
 
 // CheckMemberList is the part of CheckTarget that does not depend on the placement of replicas.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slothints"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -50,7 +51,7 @@ func New(dependencies Dependencies) *Planner {
 }
 
 func (p *Planner) registerMethods() {
-	slotowner.AddMethod(p.Calls, methodPlanDepartures, servePlanDepartures)
+	slotowner.AddMethod(p.Calls, methodPlanDepartures, p.servePlanDepartures)
 	slotowner.AddMethod(p.Calls, methodClose, serveClose)
 	slotowner.AddMethod(p.Calls, methodCheckIndependence, serveCheckIndependence)
 }
@@ -63,10 +64,10 @@ func (p *Planner) ListRoutes() []admin.Route {
 	}
 }
 
-// AdvanceRebalancing plans the slot migrations after which partitions own equal shares of the slots and all others
-// none, unless some are unfinished. It returns the number of slots that have yet to move, and is repeated, at
+// AdvanceRebalancing plans the slot migrations after which the slots that current pins are in their partitions, and partitions
+// own equal shares of the others, unless some are unfinished. It returns the number of slots that have yet to move, and is repeated, at
 // any node, until that is zero. Then it sends the result to all members.
-func (p *Planner) AdvanceRebalancing(ctx context.Context, partitions []placement.PartitionID) (remaining int, err error) {
+func (p *Planner) AdvanceRebalancing(ctx context.Context, current *membership.Membership, partitions []placement.PartitionID) (remaining int, err error) {
 	owners, err := p.SlotOwners.GetSlotOwners(ctx)
 	if err != nil {
 		return 0, err
@@ -77,13 +78,15 @@ func (p *Planner) AdvanceRebalancing(ctx context.Context, partitions []placement
 	for _, id := range partitions {
 		if owners[id] == nil || owners[id].IsClosed {
 			return 0, fmt.Errorf("%w: partition %d does not exist, or is being retired", admin.ErrInvalid, id)
+		} else if current.IsExclusive(id) {
+			return 0, fmt.Errorf("%w: partition %d has an exclusive pin, and takes no other slots", admin.ErrInvalid, id)
 		}
 	}
 	if remaining = owners.CountDepartingSlots(); remaining > 0 {
 		return remaining, nil
 	}
 	table := owners.MergeTables()
-	departures := slotmap.PlanDepartures(table, partitions)
+	departures := slotmap.PlanDepartures(table, partitions, current.GetPinnedSlots())
 	for source, slots := range departures {
 		if owners[source] == nil {
 			return 0, fmt.Errorf("%w: slots are in partition %d, which this node does not know yet", admin.ErrUnavailable, source)
@@ -96,20 +99,22 @@ func (p *Planner) AdvanceRebalancing(ctx context.Context, partitions []placement
 	}
 	return remaining, rpc.RunForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
 		_, err := slotowner.CallMethod[struct{}](ctx, p.Calls, methodPlanDepartures, slotowner.Arguments{
-			Partition: source, Slots: departures[source], Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
+			Partition: source, Slots: departures[source], Membership: current.Version, Revision: owners[source].Revision,
+			BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
 		})
 		return err
 	})
 }
 
-// servePlanDepartures does nothing if the Ownership has changed since the plan was made.
-func servePlanDepartures(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (struct{}, error) {
+// servePlanDepartures does nothing if the Ownership has changed since the plan was made, or if the pins may have.
+func (p *Planner) servePlanDepartures(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (struct{}, error) {
 	_, err := local.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
 		isOwned := func(slot slotmap.Run) bool {
 			current := o.Table.FindRun(slot.First)
 			return current.Owner == o.Self && current.Version+1 == slot.Version && slot.Owner != o.Self
 		}
-		if o.Revision != arguments.Revision || len(o.Departing) > 0 {
+		isOutdated := arguments.Membership != 0 && arguments.Membership < p.Views.GetMembership().Version // 0.5.0 sends no version.
+		if isOutdated || o.Revision != arguments.Revision || len(o.Departing) > 0 {
 			return false, nil
 		}
 		// The plan may include slots that the partition has imported, but not adopted yet.
@@ -120,10 +125,11 @@ func servePlanDepartures(ctx context.Context, local *partition.Partition, argume
 }
 
 func (p *Planner) startRebalancing(ctx context.Context, request admin.RebalanceRequest) (admin.RebalanceProgress, error) {
+	v := p.Views.Load()
 	if request.Partitions == nil {
-		request.Partitions = p.Views.GetPlacement().GetPartitionIDs()
+		request.Partitions = slices.DeleteFunc(slices.Clone(v.Placement.GetPartitionIDs()), v.Membership.IsExclusive)
 	}
-	remaining, err := p.AdvanceRebalancing(ctx, request.Partitions)
+	remaining, err := p.AdvanceRebalancing(ctx, v.Membership, request.Partitions)
 	return admin.RebalanceProgress{RemainingSlots: remaining}, err
 }
 
@@ -132,6 +138,9 @@ func (p *Planner) describeSlots(ctx context.Context, _ struct{}) (slots admin.Sl
 	table := owners.MergeTables()
 	for _, id := range slices.Sorted(maps.Keys(owners)) {
 		slots.Partitions = append(slots.Partitions, admin.PartitionSlots{ID: id, Owned: table.SelectOwner(id), Departing: owners[id].Departing})
+	}
+	for _, pin := range p.Views.GetMembership().Pins {
+		slots.Pins = append(slots.Pins, admin.PinnedSlot{Pin: pin, Slot: pin.GetSlot(), Owner: table.FindRun(pin.GetSlot()).Owner})
 	}
 	return slots, err
 }

@@ -1,4 +1,4 @@
-// Package reconfiguration runs the steps of 'onetrip reconfigure', one for each request.
+// Package reconfiguration runs the steps of 'onetrip reconfigure' and of changes of the pins, one for each request.
 package reconfiguration
 
 import (
@@ -94,7 +94,7 @@ func (c *Coordinator) ListRoutes() []admin.Route {
 	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, c.serveStep)
 	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, c.Agreement.ReceiveMemberList)
 	route.MaxBodyBytes, memberListRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
-	return []admin.Route{route, memberListRoute}
+	return []admin.Route{route, memberListRoute, admin.NewJSONRoute("POST "+admin.PinPath, admin.AccessAdmin, c.servePinStep)}
 }
 
 func (c *Coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {
@@ -102,8 +102,7 @@ func (c *Coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	ctx = context.WithoutCancel(ctx)
 	c.stepMutex.Lock()
 	defer c.stepMutex.Unlock()
-	v, failures := c.Agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
-	run := stepRun{Coordinator: c, BallotRun: c.Agreement.NewBallotRun(v, failures)}
+	run := c.startStepRun(ctx)
 	current, target := run.View.Membership, &request.Target
 	ctx, verifiedTarget, addressError := run.verifyAddresses(ctx, target)
 	if err := run.checkCoordinator(target); err != nil {
@@ -131,10 +130,7 @@ func (c *Coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	}
 	run.Step = steps[0]
 	if err := run.runStep(ctx, request); err != nil {
-		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
-		if _, isUnreachable := errors.AsType[agreement.UnreachableNodeError](err); isUnreachable {
-			progress.UnreachableNodes = slices.Sorted(maps.Keys(run.Failures))
-		}
+		run.reportWait(&progress, err)
 		// A joining replica that is needed cannot stop, and no other site's replica can move before its move has ended.
 		if continuation := current.PlanContinuation(verifiedTarget); continuation != nil && run.Action == membership.ActionDrain {
 			run.Step = continuation
@@ -144,16 +140,35 @@ func (c *Coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	return progress, nil
 }
 
-// checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
-func (r *stepRun) checkCoordinator(target *membership.Target) error {
+// startStepRun gives this node and the members that it reaches their newest membership.
+func (c *Coordinator) startStepRun(ctx context.Context) *stepRun {
+	v, failures := c.Agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
+	return &stepRun{Coordinator: c, BallotRun: c.Agreement.NewBallotRun(v, failures)}
+}
+
+// reportWait describes err, which has kept the step from ending, in progress.
+func (r *stepRun) reportWait(progress *admin.ReconfigurationProgress, err error) {
+	progress.WaitReason, progress.RemainingSlotCount = err.Error(), r.remainingSlotCount
+	if _, isUnreachable := errors.AsType[agreement.UnreachableNodeError](err); isUnreachable {
+		progress.UnreachableNodes = slices.Sorted(maps.Keys(r.Failures))
+	}
+}
+
+// checkViewIsCurrent returns admin.ErrUnavailable if another node may be able to run the step.
+func (r *stepRun) checkViewIsCurrent() error {
 	current, name := r.View.Membership, r.View.Cluster.Nodes[r.Self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
-	if err := r.Agreement.CheckViewIsCurrent(r.View, r.Failures); err != nil {
+	return r.Agreement.CheckViewIsCurrent(r.View, r.Failures)
+}
+
+// checkCoordinator is checkViewIsCurrent, and returns admin.ErrInvalid if this node cannot lead the cluster to target.
+func (r *stepRun) checkCoordinator(target *membership.Target) error {
+	if err := r.checkViewIsCurrent(); err != nil {
 		return err
 	}
-	err := current.CheckTarget(target)
+	name, err := r.View.Cluster.Nodes[r.Self].Name, r.View.Membership.CheckTarget(target)
 	if err == nil && target.FindNode(name) == nil {
 		err = fmt.Errorf("the file does not list node %q, which was asked to run the change", name)
 	}
@@ -358,9 +373,9 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	return errors.New("no majority serves it yet")
 }
 
-// moveSlots succeeds once the active partitions own all slots, in equal shares.
+// moveSlots succeeds once the pinned slots are in their partitions, and the shared partitions own equal shares of the others.
 func (r *stepRun) moveSlots(ctx context.Context) error {
-	remainingCount, err := r.Rebalancer.AdvanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
+	remainingCount, err := r.Rebalancer.AdvanceRebalancing(ctx, r.View.Membership, r.View.Membership.ListSharedPartitions())
 	if err == nil && remainingCount > 0 {
 		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)

@@ -47,7 +47,7 @@ func TestDeparturesAreFewestThatBalance(t *testing.T) {
 		{listPartitions(142), SlotCount - 3*116}, {[]PartitionID{200}, SlotCount},
 	} {
 		movedCount, before := 0, table
-		for source, departures := range PlanDepartures(before, step.partitions) {
+		for source, departures := range PlanDepartures(before, step.partitions, nil) {
 			for slot := range departures.IterateSlots() {
 				if old := before.FindRun(slot.First); old.Owner != source || old.Version+1 != slot.Version || slot.Owner == source {
 					t.Fatalf("partition %d hands %+v over as %+v", source, old, slot)
@@ -57,6 +57,39 @@ func TestDeparturesAreFewestThatBalance(t *testing.T) {
 		}
 		if requireEqualShares(t, table, step.partitions); movedCount != step.expected {
 			t.Errorf("%d slots move to %d partitions; expected %d", movedCount, len(step.partitions), step.expected)
+		}
+	}
+}
+
+func TestDeparturesRespectPins(t *testing.T) {
+	table := DivideEvenly(listPartitions(3))
+	for _, step := range []struct {
+		shared   []PartitionID
+		pins     map[uint16]PartitionID
+		expected int
+	}{
+		{listPartitions(3), map[uint16]PartitionID{7: 2}, 1},
+		{listPartitions(2), map[uint16]PartitionID{7: 2, SlotCount - 1: 2}, 5460},
+		{listPartitions(2), map[uint16]PartitionID{7: 2, SlotCount - 1: 2}, 0},
+		{listPartitions(3), nil, 5459},
+	} {
+		movedCount := 0
+		for _, departures := range PlanDepartures(table, step.shared, step.pins) {
+			table, movedCount = table.Merge(departures), movedCount+departures.CountSlots()
+		}
+		for slot, expected := range step.pins {
+			if owner := table.FindRun(slot).Owner; owner != expected {
+				t.Errorf("slot %d is in partition %d, expected %d", slot, owner, expected)
+			}
+		}
+		unpinned := table.SelectSlots(func(slot Run) bool { _, isPinned := step.pins[slot.First]; return !isPinned })
+		for _, id := range step.shared {
+			if share := unpinned.CountSlots() / len(step.shared); unpinned.SelectOwner(id).CountSlots() < share {
+				t.Errorf("partition %d has fewer than %d unpinned slots: %v", id, share, unpinned)
+			}
+		}
+		if movedCount != step.expected {
+			t.Errorf("%d slots move for the pins %v, expected %d", movedCount, step.pins, step.expected)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/migration"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -18,10 +19,11 @@ import (
 type Arguments struct {
 	Partition placement.PartitionID `json:"partition"`
 	Slots     slotmap.Table         `json:"slots,omitempty"`
-	// Revision and BatchSize belong to the method plan-departures, and IsImport to clear-slots.
-	Revision  uint64 `json:"revision,omitempty"`
-	BatchSize uint16 `json:"batch_size,omitempty"`
-	IsImport  bool   `json:"is_import,omitempty"`
+	// Membership, Revision and BatchSize belong to the method plan-departures, and IsImport to clear-slots.
+	Membership membership.Version `json:"membership,omitempty"`
+	Revision   uint64             `json:"revision,omitempty"`
+	BatchSize  uint16             `json:"batch_size,omitempty"`
+	IsImport   bool               `json:"is_import,omitempty"`
 	// Summary belongs to clear-slots. It describes the final rows of fenced slots.
 	Summary *migration.Summary `json:"summary,omitempty"`
 	// Partner belongs to check-independence.
