@@ -10,10 +10,10 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -69,19 +69,26 @@ func (r evictedRows) blockReads(t *testing.T) (releaseReads func()) {
 	return releaseReads
 }
 
+// admitCommand runs the admission of one step, and returns the variable that receives the reply to words.
+func (r evictedRows) admitCommand(t *testing.T, words ...string) *operation.Reply {
+	reply := new(operation.Reply)
+	r.driver.admitOperations([]submission{{operation: compileOperation(t, words...), done: func(received operation.Reply) { *reply = received }}})
+	return reply
+}
+
 func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
 	rows := newEvictedRows(t)
 	isRefused := func(words ...string) bool {
-		var reply operation.Reply
-		rows.driver.refuseAdmitted(&submission{operation: compileOperation(t, words...), done: func(received operation.Reply) { reply = received }})
-		return reply.Reason == operation.ReasonDiskBacklog
+		return rows.admitCommand(t, words...).Reason == operation.ReasonDiskBacklog
 	}
-	lastKey := rows.keys[len(rows.keys)-1]
-	if isRefused("GET", lastKey) {
-		t.Fatal("a read is refused while the disk is idle")
-	}
+	lastKey, machine := rows.keys[len(rows.keys)-1], rows.driver.options.Machine
 	releaseReads := rows.blockReads(t)
-	testutil.WaitUntil(t, "a read of an evicted row is refused", func() bool { return isRefused("GET", lastKey) })
+	testutil.WaitUntil(t, "the disk is behind", machine.IsPrefetchBacklogged)
+	firstReply := rows.admitCommand(t, "GET", lastKey)
+	rows.driver.now.Monotonic += flowcontrol.MaxWait
+	if !isRefused("GET", lastKey) || firstReply.Reason != operation.ReasonDiskBacklog {
+		t.Fatalf("the waiting read gets %q; expected its refusal for the disk, and that of the next read", firstReply.Data)
+	}
 	if isRefused("GET", "absent") || isRefused("INCR", lastKey) {
 		t.Error("a write, or a read that needs no disk, is refused")
 	}
@@ -91,15 +98,16 @@ func TestOnlyReadsOfEvictedRowsAreRefusedWhileTheDiskIsBehind(t *testing.T) {
 
 func TestReadOfAnEvictedRowWaitsForAShortDiskBacklog(t *testing.T) {
 	rows := newEvictedRows(t)
-	rows.blockReads(t)
-	testutil.WaitUntil(t, "the disk is behind", rows.driver.options.Machine.IsPrefetchBacklogged)
-	var reply operation.Reply
-	read := compileOperation(t, "GET", rows.keys[len(rows.keys)-1])
-	rows.driver.admitOperations([]submission{{operation: read, done: func(received operation.Reply) { reply = received }}})
-	knownissue.ExpectFailure(t, func() error {
-		if reply.Reason == operation.ReasonDiskBacklog {
-			return fmt.Errorf("the read gets %q at its arrival; expected a wait in the admission queue", reply.Data)
-		}
-		return nil
-	})
+	machine, queue := rows.driver.options.Machine, &rows.driver.admission.Queue
+	releaseReads := rows.blockReads(t)
+	testutil.WaitUntil(t, "the disk is behind", machine.IsPrefetchBacklogged)
+	reply := rows.admitCommand(t, "GET", rows.keys[len(rows.keys)-1])
+	if queue.GetLength() != 1 {
+		t.Fatalf("the read gets %q at its arrival; expected a wait in the admission queue", reply.Data)
+	}
+	releaseReads()
+	testutil.WaitUntil(t, "the disk has caught up", func() bool { return !machine.IsPrefetchBacklogged() })
+	if rows.driver.admitOperations(nil); rows.driver.admission.Window.GetInFlightCost() != 1 {
+		t.Errorf("the read gets %q, and %d operations wait; expected its start", reply.Data, queue.GetLength())
+	}
 }

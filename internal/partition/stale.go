@@ -91,7 +91,7 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 		p.shedOperation(expired, request.GetExpiryCause(p.now.Monotonic))
 	})
 	for sliceStart := time.Now(); reads.queue.GetLength() > 0 && reads.runningCount.Load() < maxBackgroundReads; {
-		reads.queue.ServeNext(p.now.Monotonic, func(uint16) bool { return true }, func(_ *flowcontrol.Request, next *submission) {
+		reads.queue.ServeNext(p.now.Monotonic, func(uint16) bool { return true }, func(*flowcontrol.Request, *submission) bool { return true }, func(_ *flowcontrol.Request, next *submission) {
 			if next.operation.Kind != command.KindStaleRead || !p.startStaleRead(next) {
 				linearizable = append(linearizable, *next)
 			}

@@ -84,7 +84,7 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	}
 	offeredCount := int(now.Seconds() * float64(m.offeredRate))
 	site.time = now
-	site.ServeQueue(now)
+	site.ServeQueue(now, false)
 	if site.admitOperations(offeredCount-site.arrivalCount, 32, modelCost); len(site.refused) > 0 {
 		site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now)
 	}

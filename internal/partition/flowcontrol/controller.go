@@ -13,12 +13,14 @@ const (
 	CauseTimeout
 	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
 	CauseDeadline
-	// CauseStoreBacklog means that the store does not keep up with the writes, or with the reads of evicted rows.
+	// CauseStoreBacklog means that the store does not keep up with the writes.
 	CauseStoreBacklog
+	// CauseDiskBacklog means that the disk does not keep up with the reads of evicted rows.
+	CauseDiskBacklog
 )
 
 // CauseNames has the name of each Cause in metrics.
-var CauseNames = [...]string{"queue_full", "timeout", "deadline", "store_backlog"}
+var CauseNames = [...]string{"queue_full", "timeout", "deadline", "store_backlog", "disk_backlog"}
 
 // sheddingState says whose operations a Controller refuses.
 type sheddingState uint8
@@ -34,6 +36,8 @@ type Handler[T any] interface {
 	// StartOperation must charge the window, and returns the cost that it has charged.
 	StartOperation(operation *T) (cost int)
 	RefuseOperation(operation *T, cause Cause)
+	// NeedsDisk reports whether operation is a read of a row that may be only on disk.
+	NeedsDisk(operation *T) bool
 }
 
 // Controller starts the operations that its window allows, each session's in order. It queues or refuses the others.
@@ -45,6 +49,7 @@ type Controller[T any] struct {
 
 	handler  Handler[T]
 	shedding sheddingState
+	disk     diskGate
 	// hotShare is the share of hot slots in the recent starts.
 	hotShare float64
 	// arrivalTime is that of the last operation.
@@ -59,7 +64,7 @@ func NewController[T any](handler Handler[T]) Controller[T] {
 }
 
 // ServeQueue starts or refuses waiting operations. It precedes the calls of Admit at the time now.
-func (c *Controller[T]) ServeQueue(now time.Duration) {
+func (c *Controller[T]) ServeQueue(now time.Duration, isDiskBehind bool) {
 	switch inFlightCost := c.Window.inFlightCost; {
 	case !c.isShedding():
 	case c.Queue.waitingCount > 0 || 2*inFlightCost > c.Window.GetSize():
@@ -67,13 +72,13 @@ func (c *Controller[T]) ServeQueue(now time.Duration) {
 	case inFlightCost == 0 && now-c.arrivalTime > idleTimeout && c.getDelay() < OverloadDelay:
 		c.sheddingEnd = 0
 	}
-	c.now = now
+	c.now, c.disk.isBehind = now, isDiskBehind
 	if c.Window.advanceRelease(now, regulations[c.shedding].releaseTime); now >= c.nextExpiryTime {
 		c.nextExpiryTime = now + expiryInterval
 		c.Queue.RemoveOldest(c.isExpired, c.refuseExpired)
 	}
 	for c.Queue.GetLength() > 0 && c.Window.hasCapacity(c.Window.overdraft, c.ExemptCost) {
-		if !c.Queue.ServeNext(now, c.canStart, c.startWaiting) {
+		if !c.Queue.ServeNext(now, c.hasCapacity, c.canStart, c.startWaiting) {
 			return
 		}
 	}
@@ -84,9 +89,12 @@ func (c *Controller[T]) Admit(request Request, operation *T) {
 	switch c.arrivalTime = c.now; {
 	case c.wouldBeLate(&request):
 		c.refuseOperation(operation, CauseDeadline)
-	case c.canStart(request.Slot) && !c.Queue.HasSession(request.Session):
+	case c.hasCapacity(request.Slot) && !c.Queue.HasSession(request.Session) && c.canStart(&request, operation):
 		c.startOperation(&request, operation)
 	case c.Queue.HasCapacity(&request, c.getQueueLimit()):
+		c.Queue.Push(request, operation)
+	case c.disk.isClosed(c.now) && c.hasCapacity(request.Slot): // The next ServeQueue refuses the reads for which the queue waits.
+		c.disk.sheddingEnd = c.now + SheddingDuration
 		c.Queue.Push(request, operation)
 	default:
 		c.refuseOperation(operation, CauseQueueFull)
@@ -117,8 +125,12 @@ func (c *Controller[T]) TakeLongestWait() (wait time.Duration) {
 	return wait
 }
 
-func (c *Controller[T]) canStart(slot uint16) bool {
+func (c *Controller[T]) hasCapacity(slot uint16) bool {
 	return c.Window.hasCapacity(c.Window.getOverdraft(slot), c.ExemptCost)
+}
+
+func (c *Controller[T]) canStart(request *Request, operation *T) bool {
+	return !c.disk.mustWait(request, c.now) || !c.handler.NeedsDisk(operation)
 }
 
 func (c *Controller[T]) startWaiting(request *Request, operation *T) {
@@ -127,14 +139,22 @@ func (c *Controller[T]) startWaiting(request *Request, operation *T) {
 		return
 	}
 	c.longestWait = max(c.longestWait, c.now-request.ArrivalTime)
-	c.startOperation(request, operation)
+	if c.startOperation(request, operation) && c.handler.NeedsDisk(operation) {
+		c.disk.recordStart(request.Cost, c.now)
+	}
 }
 
-func (c *Controller[T]) startOperation(request *Request, operation *T) {
+// startOperation refuses a read for which the disk has no capacity.
+func (c *Controller[T]) startOperation(request *Request, operation *T) (isStarted bool) {
+	if c.disk.isClosed(c.now) && c.handler.NeedsDisk(operation) {
+		c.refuseOperation(operation, CauseDiskBacklog)
+		return false
+	}
 	if c.hotShare *= 1 - hotShareSmoothing; c.Window.isHot(request.Slot) {
 		c.hotShare += hotShareSmoothing
 	}
 	request.Cost = c.handler.StartOperation(operation)
+	return true
 }
 
 // wouldBeLate counts the delay twice, since the work of a second can take longer than a second.
@@ -155,7 +175,9 @@ func (c *Controller[T]) refuseExpired(request *Request, operation *T) {
 }
 
 func (c *Controller[T]) refuseOperation(operation *T, cause Cause) {
-	if cause != CauseDeadline {
+	if cause == CauseDiskBacklog {
+		c.disk.sheddingEnd = c.now + SheddingDuration
+	} else if cause != CauseDeadline {
 		c.sheddingEnd = c.now + SheddingDuration
 	}
 	c.handler.RefuseOperation(operation, cause)

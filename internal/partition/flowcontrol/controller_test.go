@@ -268,7 +268,7 @@ func runSessions(t *testing.T, servedCost int, loads ...offeredLoad) []sessionRe
 	for step := range 5000 {
 		d.time = time.Duration(step) * time.Millisecond
 		d.Window.Release(Cost{Total: min(servedCost, d.Window.GetInFlightCost())}, false)
-		d.ServeQueue(d.time)
+		d.ServeQueue(d.time, false)
 		for session, load := range loads {
 			for index := 0; index < load.count && step%load.period == 0; index++ {
 				d.admitRequest(Request{Session: Session{Number: uint64(session)}, Cost: load.cost})

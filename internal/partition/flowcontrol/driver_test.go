@@ -19,6 +19,7 @@ type driver struct {
 	// peerFeedback is the feedback apart from the own delay. A nil getMajorityDelay makes all replicas equal.
 	peerFeedback     Feedback
 	getMajorityDelay func() time.Duration
+	isDiskBehind     bool
 }
 
 func newDriver() *driver {
@@ -36,6 +37,11 @@ func (d *driver) StartOperation(started *testOperation) int {
 func (d *driver) RefuseOperation(refused *testOperation, cause Cause) {
 	d.refused, d.causes = append(d.refused, *refused), append(d.causes, cause)
 }
+
+// evictedSlot is the slot whose operations need the disk.
+const evictedSlot = 16383
+
+func (d *driver) NeedsDisk(waiting *testOperation) bool { return waiting.Slot == evictedSlot }
 
 func (d *driver) admitRequest(request Request) {
 	request.ArrivalTime = d.time
@@ -70,7 +76,7 @@ func (d *driver) finishStep(step Step) {
 // runSteps runs steps of duration, 1 ms apart, for period. Each calls work, unless that is nil.
 func (d *driver) runSteps(period, duration time.Duration, work func()) {
 	for end := d.time + period; d.time < end; d.time += duration + time.Millisecond {
-		if d.ServeQueue(d.time); work != nil {
+		if d.ServeQueue(d.time, d.isDiskBehind); work != nil {
 			work()
 		}
 		d.finishStep(Step{End: d.time + duration, HasFinishedCycle: true, IsIdle: true})

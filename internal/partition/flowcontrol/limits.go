@@ -95,6 +95,10 @@ const (
 	shortQueueDivisor = 32
 	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
 	SheddingDuration, idleTimeout = 500 * time.Millisecond, 50 * time.Millisecond
+	// A read waits for the disk for maxDiskWait, so the later operations of its session do not reach MaxWait.
+	maxDiskWait = MaxWait - sheddingWait
+	// Reads that have waited start at one unit in diskUnitTime, in bursts of maxDiskBurst.
+	diskUnitTime, maxDiskBurst = 10 * time.Microsecond, 10 * time.Millisecond
 
 	// quantum is the cost that a slot, and a session within its slot, may start in one round.
 	quantum = 8

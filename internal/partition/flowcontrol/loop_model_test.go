@@ -25,7 +25,7 @@ func runLoopModel(getArrivalCount func(unansweredCount int) int, getCapacity fun
 	var commitTimes []time.Duration // of d.started
 	for ; int(d.time/time.Second) < len(seconds); d.time += time.Millisecond {
 		second, arrivalCount := &seconds[d.time/time.Second], getArrivalCount(unansweredCount)
-		d.ServeQueue(d.time)
+		d.ServeQueue(d.time, false)
 		for d.admitOperations(arrivalCount, modelRate, modelCost); len(commitTimes) < len(d.started); {
 			commitTimes = append(commitTimes, d.time+commitDelay)
 		}

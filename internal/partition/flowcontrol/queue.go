@@ -63,14 +63,19 @@ type slotQueue[T any] struct {
 	deficit int
 }
 
-// selectSession rotates the round until its first session may start an operation.
-func (s *slotQueue[T]) selectSession(now time.Duration) *sessionQueue[T] {
-	q := s.round[0]
-	for ; q.deficit < q.getRequiredDeficit(now); q = s.round[0] {
-		q.deficit += quantum
-		s.round = append(s.round[1:], q)
+// selectSession rotates the round until its first session may start an operation. It returns nil if none canStart.
+func (s *slotQueue[T]) selectSession(now time.Duration, canStart func(*Request, *T) bool) *sessionQueue[T] {
+	for skippedCount := 0; skippedCount < len(s.round); s.round = append(s.round[1:], s.round[0]) {
+		switch q := s.round[0]; {
+		case !canStart(&q.waiting[0].Request, &q.waiting[0].operation):
+			skippedCount++
+		case q.deficit < q.getRequiredDeficit(now):
+			q.deficit, skippedCount = q.deficit+quantum, 0
+		default:
+			return q
+		}
 	}
-	return q
+	return nil
 }
 
 // FairQueue serves slots by deficit round robin, and the sessions of each slot likewise. So neither many connections on one
@@ -131,14 +136,14 @@ func (f *FairQueue[T]) addToSlot(q *sessionQueue[T]) {
 	s.round = append(s.round, q)
 }
 
-// ServeNext removes the next operation of a slot that canStart, and passes it to serve, which may raise its cost.
+// ServeNext removes the next operation that canStart, in a slot that isOpen, and passes it to serve, which may raise its cost.
 // It returns false if there is none.
-func (f *FairQueue[T]) ServeNext(now time.Duration, canStart func(slot uint16) bool, serve func(*Request, *T)) bool {
+func (f *FairQueue[T]) ServeNext(now time.Duration, isOpen func(slot uint16) bool, canStart func(*Request, *T) bool, serve func(*Request, *T)) bool {
 	for skippedCount := 0; skippedCount < len(f.round); f.round = append(f.round[1:], f.round[0]) {
 		switch s := f.round[0]; {
-		case !canStart(s.slot):
+		case !isOpen(s.slot) || s.selectSession(now, canStart) == nil:
 			skippedCount++
-		case s.deficit < s.selectSession(now).getRequiredDeficit(now):
+		case s.deficit < s.round[0].getRequiredDeficit(now):
 			s.deficit, skippedCount = s.deficit+quantum, 0
 		default:
 			f.serveFirst(serve)

@@ -5,7 +5,9 @@ import (
 	"time"
 )
 
-func canStartAnySlot(uint16) bool { return true }
+func isAnySlot(uint16) bool { return true }
+
+func canStartAny(*Request, *int) bool { return true }
 
 func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
 	// One cheap session arrives and one operation starts in each step, behind a queue of queueDelay.
@@ -19,7 +21,7 @@ func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
 			queue.Push(Request{ArrivalTime: now, Cost: 1}, new(1))
 		}
 		if now >= queueDelay {
-			queue.ServeNext(now, canStartAnySlot, func(_ *Request, count *int) { startedCount += *count })
+			queue.ServeNext(now, isAnySlot, canStartAny, func(_ *Request, count *int) { startedCount += *count })
 		}
 	}
 	if startedCount != 2 {
@@ -54,7 +56,7 @@ func TestSessionOnQuietSlotsHasTheShareOfAHotSlotsCrowd(t *testing.T) {
 	}
 	var lastSlot uint16
 	for range 2 * (quietCount + quantum) {
-		queue.ServeNext(0, canStartAnySlot, func(started *Request, _ *int) {
+		queue.ServeNext(0, isAnySlot, canStartAny, func(started *Request, _ *int) {
 			if started.Slot == lastSlot+1 {
 				lastSlot++
 			}
@@ -63,7 +65,7 @@ func TestSessionOnQuietSlotsHasTheShareOfAHotSlotsCrowd(t *testing.T) {
 	if lastSlot != quietCount {
 		t.Errorf("%d quiet operations have started in order; expected %d", lastSlot, quietCount)
 	}
-	if queue.ServeNext(0, func(uint16) bool { return false }, func(*Request, *int) {}) {
+	if queue.ServeNext(0, func(uint16) bool { return false }, canStartAny, func(*Request, *int) {}) {
 		t.Error("an operation has started although no slot may")
 	}
 }
