@@ -12,7 +12,7 @@ var flushMutations = []mutation{
 		".IsInsertion = write.IsInsertion", ".Hash += 0",
 		"storage/store.TestIndexRowThatABatchDeletesAndInsertsKeepsItsTombstone"},
 	{"flush: an evicted row counts as an insertion", "applyWrite",
-		"UnknownSize; t.isKnownAbsentLocked(write.GetKey())", "UnknownSize; true",
+		"t.isKnownAbsentLocked(s)", "true",
 		"storage/store.TestEvictedRowsAndIndexMatchMapAcrossFlushesAndRestarts"},
 	{"flush: a file is not synced", "finishFile",
 		"w.output.Sync(), w.output.Close())", "nil)",

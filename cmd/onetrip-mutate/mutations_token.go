@@ -60,7 +60,7 @@ var tokenMutations = []mutation{
 		"s.fileStore.Flush()\n", "defer s.fileStore.Flush()\n",
 		"storage/statemachine.TestCrashWhileTokenFileIsDeleted"},
 	{"token table: a lookup ignores the evicted entries", "findGroups",
-		"case len(s.file.lastEntries) == 0:", "case true:",
+		"case !s.hasEvictedEntries():", "case true:",
 		"storage/tokentable.TestEvictedEntriesAreFoundUntilTheirGroupIsRemoved"},
 	{"token table: an outdated page of the index is accepted", "computeChecksum",
 		"writeCount<<shardBits|", "",

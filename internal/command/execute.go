@@ -68,6 +68,8 @@ type executor struct {
 	storageKey, expiryKey, encoded, digits, eventName, subtransactionReplies []byte
 	// decoder is a field so that decodeRow does not allocate it.
 	decoder codec.Coder
+	// lastBound outlasts returnToPool.
+	lastBound decodedBound
 }
 
 var executorPool = sync.Pool{New: func() any {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -37,15 +38,33 @@ func CompileTokenBound(clusterVersion formats.Cluster, summaries []rowformat.Tok
 	return compiled.buildOperation(KindWrite, 0, []order.KeyHash{order.GlobalKey}), true
 }
 
-func (x *executor) getBoundRecord() (record rowformat.BoundRecord) {
+// decodedBound is the last row at TokenBoundKey that an executor has decoded. Each write with a token reads that row.
+type decodedBound struct {
+	encoded []byte
+	record  rowformat.BoundRecord
+}
+
+// getBoundRecord returns a record that is valid until the next call, and that the caller must not modify.
+func (x *executor) getBoundRecord() *rowformat.BoundRecord {
+	var encoded []byte
+	var isStored bool
 	if x.program.tokenBoundRow == nil {
-		x.decodeRow(tokenBoundKey, func(c *codec.Coder) { rowformat.SerializeBoundRecord(c, &record) })
-	} else if encoded, _, isStored := x.getRow(x.program.tokenBoundRow); isStored {
+		encoded, isStored = x.state.Get(tokenBoundKey)
+	} else {
+		encoded, _, isStored = x.getRow(x.program.tokenBoundRow)
+	}
+	last := &x.lastBound
+	if len(encoded) > 0 && bytes.Equal(encoded, last.encoded) {
+		return &last.record
+	}
+	if last.encoded, last.record = last.encoded[:0], (rowformat.BoundRecord{}); isStored {
 		decoder := codec.NewDecoder(encoded)
-		rowformat.SerializeBoundRecord(decoder, &record)
+		if rowformat.SerializeBoundRecord(decoder, &last.record); decoder.Finish() == nil {
+			last.encoded = append(last.encoded, encoded...)
+		}
 		x.failure = cmp.Or(x.failure, decoder.Finish())
 	}
-	return record
+	return &last.record
 }
 
 // getTokenBound returns the bound at the executor's position.

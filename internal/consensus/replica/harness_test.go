@@ -64,6 +64,8 @@ func (*logMachine) IsRandomRead(payload []byte) bool { return string(payload) ==
 
 func (m *logMachine) PrefetchMemory([][]byte) {}
 
+func (m *logMachine) PrefetchFingerprints([]order.KeyHash) {}
+
 func (m *logMachine) Checkpoint(position order.Position, metadata []byte) {
 	m.checkpoint = Checkpoint{position, metadata}
 }

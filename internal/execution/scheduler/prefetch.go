@@ -12,9 +12,11 @@ const maxPrefetchedKeys = 64
 
 // PrefetchOwners prepares for Enqueue, GetQueue or PrefetchStates.
 func (s *Scheduler[P]) PrefetchOwners(keys []order.KeyHash) {
-	for _, hash := range keys[:min(len(keys), maxPrefetchedKeys)] {
-		cacheline.Prefetch(s.owners.getBucket(hash))
+	var burst cacheline.Burst
+	for _, hash := range keys {
+		burst.AddLine(cacheline.GetAddress(s.owners.getBucket(hash)))
 	}
+	burst.PrefetchLines()
 }
 
 // PrefetchStates prepares for PrefetchQueues, which must follow a series of calls.

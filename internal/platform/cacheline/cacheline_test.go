@@ -24,3 +24,29 @@ func TestMethodValueStartsWithItsReceiver(t *testing.T) {
 		PrefetchReceiver(callback, lineSize)
 	}
 }
+
+func TestBurstHasEveryLineOfARange(t *testing.T) {
+	for start := uintptr(lineSize); start < 2*lineSize; start++ {
+		for size := uintptr(1); size <= 4*lineSize; size++ {
+			var burst Burst
+			burst.AddRange(start, size)
+			isAdded := map[uintptr]bool{}
+			for _, address := range burst.addresses[:burst.count] {
+				isAdded[address/lineSize] = true
+			}
+			if expected := (start+size-1)/lineSize - start/lineSize + 1; len(isAdded) != int(expected) {
+				t.Fatalf("%d bytes at %d have %d lines, expected %d", size, start, len(isAdded), expected)
+			}
+		}
+	}
+}
+
+func TestBurstPrefetchesInvalidAddressesWhenItIsFull(t *testing.T) {
+	var burst Burst
+	for address := range uintptr(burstLength + 1) {
+		burst.AddLine(address)
+	}
+	if burst.count != 1 {
+		t.Errorf("count is %d, expected 1", burst.count)
+	}
+}

@@ -3,3 +3,5 @@
 package cacheline
 
 func prefetchLines(_, _ uintptr) {}
+
+func prefetchAddresses([]uintptr) {}

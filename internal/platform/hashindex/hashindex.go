@@ -50,6 +50,11 @@ func (x *Index[T]) getNextIndex(index int) int { return (index + 1) & (len(x.slo
 // Prefetch starts to load the slot of hash.
 func (x *Index[T]) Prefetch(hash uint64) { cacheline.Prefetch(&x.slots[x.getHomeIndex(hash)]) }
 
+// GetHomeAddress returns the address of that slot, for a cacheline.Burst.
+func (x *Index[T]) GetHomeAddress(hash uint64) uintptr {
+	return cacheline.GetAddress(&x.slots[x.getHomeIndex(hash)])
+}
+
 // Find returns a value with hash that satisfies isMatch, or nil. A nil isMatch accepts any.
 func (x *Index[T]) Find(hash uint64, isMatch func(*T) bool) *T {
 	return x.findSlot(hash, isMatch).value

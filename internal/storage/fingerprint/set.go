@@ -2,7 +2,8 @@
 package fingerprint
 
 import (
-	"hash/maphash"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"unsafe"
 
@@ -32,11 +33,14 @@ type Hash uint64
 // SignificantBits are those of a Hash that a Set stores.
 const SignificantBits Hash = (1<<shardBits-1)<<(64-shardBits) | (1<<32 - 1)
 
-var ownerSeed = maphash.MakeSeed()
+var ownerSeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
 
-// hashDeclaredKey returns the Hash of the record that key declares.
+// hashDeclaredKey returns the Hash of the record that key declares. It folds two products, as the runtime's portable hash does.
 func hashDeclaredKey(key order.KeyHash) Hash {
-	return Hash(maphash.Comparable(ownerSeed, key))
+	const mixingFactor = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(uint64(key)^ownerSeeds[0], uint64(key)^ownerSeeds[1])
+	high, low = bits.Mul64(high^low, mixingFactor)
+	return Hash(high ^ low)
 }
 
 // HashOwner returns the Hash of a row.
@@ -162,31 +166,26 @@ func (s *Set) ContainsHash(hash Hash) bool {
 	return s.count > 0 && shard.count > 0 && shard.slots[shard.findSlot(f)] == f
 }
 
-// ContainsKey is ContainsHash for the HashOwner of key.
-func (s *Set) ContainsKey(key []byte) bool {
-	return s.count > 0 && s.ContainsHash(HashOwner(key))
-}
-
 // ContainsAnyRecord is ContainsHash for the records that keys declare, whose cache misses overlap.
 func (s *Set) ContainsAnyRecord(keys []order.KeyHash) bool {
-	var hashes [64]Hash
-	for group := range slices.Chunk(keys, len(hashes)) {
-		for index, key := range group {
-			hashes[index] = hashDeclaredKey(key)
-			s.PrefetchSlot(hashes[index])
-		}
-		if slices.ContainsFunc(hashes[:len(group)], s.ContainsHash) {
-			return true
-		}
-	}
-	return false
+	s.PrefetchRecords(keys)
+	return slices.ContainsFunc(keys, func(key order.KeyHash) bool { return s.ContainsHash(hashDeclaredKey(key)) })
 }
 
-// PrefetchSlot starts to load the cache line of hash.
-func (s *Set) PrefetchSlot(hash Hash) {
-	if shard := s.getShard(hash); shard.count > 0 {
-		cacheline.Prefetch(&shard.slots[shard.getHomeIndex(hash.getFingerprint())])
+// PrefetchRecords prepares for ContainsAnyRecord.
+func (s *Set) PrefetchRecords(keys []order.KeyHash) {
+	var burst cacheline.Burst
+	for _, key := range keys {
+		s.AddToBurst(&burst, hashDeclaredKey(key))
 	}
+	burst.PrefetchLines()
+}
+
+// AddToBurst adds the first slots of a search for hash.
+func (s *Set) AddToBurst(burst *cacheline.Burst, hash Hash) {
+	const probedBytes = 32
+	shard := s.getShard(hash)
+	burst.AddPair(cacheline.GetSliceAddress(shard.slots)+uintptr(shard.getHomeIndex(hash.getFingerprint())*fingerprintSize), probedBytes)
 }
 
 // AddHash adds one element.

@@ -27,20 +27,21 @@ func (s *slotSet) removeSlot(slotIndex int) {
 
 // MatchesRow reports whether Get would return value and exists, or would not know key. It does not delay the row's eviction.
 func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
-	hash := t.hashKey(key)
+	s := newSearch(key)
 	t.Readers.Lock()
 	defer t.Readers.Unlock()
-	p, slotIndex, r := t.findRow(hash, key)
+	_, r := t.findRow(&s)
 	if r == nil {
-		return !exists || !t.isKnownAbsentLocked(key)
+		return !exists || !t.isKnownAbsentLocked(&s)
 	}
 	if !exists || !bytes.Equal(r.getValue(), value) {
 		return false
 	}
+	p := t.index.getPage(s.tag)
 	if p.matched == nil {
 		p.matched = new(slotSet)
 	}
-	p.matched.addSlot(slotIndex)
+	p.matched.addSlot(int(s.slotIndex))
 	return true
 }
 

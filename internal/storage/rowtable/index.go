@@ -16,17 +16,15 @@ const (
 	maxPageRows   = pageSlotCount * 3 / 4
 )
 
-// keyHash is a result of rowkey.HashKey.
-type keyHash uint64
-
-func (h keyHash) getTag() tag { return tag(h >> (64 - tagBits)) }
+// getTag takes a result of rowkey.HashKey.
+func getTag(hash uint64) tag { return tag(hash >> (64 - tagBits)) }
 
 // tag is a key's hash. Its high bits select a page, and its low bits the home slot in that page.
 type tag uint32
 
 func (t tag) getHomeIndex() int { return int(t % pageSlotCount) }
 
-func getNextIndex(slotIndex int) int { return (slotIndex + 1) % pageSlotCount }
+func getNextIndex(slotIndex int) int { return (slotIndex + 1) & (pageSlotCount - 1) }
 
 // slot packs a tag, usedBit and an address, from the high bits to the low ones.
 type slot uint64
@@ -42,23 +40,26 @@ func (s slot) getTag() tag          { return tag(s >> (64 - tagBits)) }
 func (s slot) getAddress() address  { return address(s) }
 func (s slot) wasUsed() bool        { return s&usedBit != 0 }
 
-// page is a linear-probing table of the tags that share their depth highest bits. Its slots are
-// read atomically because Get sets usedBit while the writer reads them without the mutex.
+// slotTable is a linear-probing table. Its slots are read atomically because Get sets usedBit while the writer reads them
+// without the mutex. It is a slice because the nil check of a pointer to an array would load a further cache line.
+type slotTable []uint64
+
+// page holds the tags that share their depth highest bits.
 type page struct {
-	// slots is a slice because the nil check of a pointer to an array would load a further cache line.
-	slots    []uint64
+	slotTable
 	depth    int
 	rowCount int
 	// matched has the slots whose rows passed MatchesRow since ResetMatches, or is nil. It needs the table's mutex.
 	matched *slotSet
+	_       [16]byte // A page fills one cache line.
 }
 
-func (p *page) getSlot(slotIndex int) slot    { return slot(atomic.LoadUint64(&p.slots[slotIndex])) }
-func (p *page) setSlot(slotIndex int, s slot) { p.slots[slotIndex] = uint64(s) }
+func (t slotTable) getSlot(slotIndex int) slot    { return slot(atomic.LoadUint64(&t[slotIndex])) }
+func (t slotTable) setSlot(slotIndex int, s slot) { t[slotIndex] = uint64(s) }
 
 // findAddress returns the slot of a live row.
-func (p *page) findAddress(t tag, a address) (slotIndex int) {
-	for slotIndex = t.getHomeIndex(); p.getSlot(slotIndex).getAddress() != a; {
+func (t slotTable) findAddress(rowTag tag, a address) (slotIndex int) {
+	for slotIndex = rowTag.getHomeIndex(); t.getSlot(slotIndex).getAddress() != a; {
 		slotIndex = getNextIndex(slotIndex)
 	}
 	return slotIndex
@@ -79,9 +80,17 @@ func (p *page) removeSlot(vacantIndex int) {
 	p.rowCount--
 }
 
+// directoryEntry repeats the address of a page's slots, which saves a lookup the cache miss of the page.
+type directoryEntry struct {
+	page      *page
+	firstSlot *uint64
+}
+
+func (p *page) buildEntry() directoryEntry { return directoryEntry{p, &p.slotTable[0]} }
+
 // index is an extendible hash table. It grows by one page at a time, and never shrinks.
 type index struct {
-	directory []*page // by the depth highest bits of a tag
+	directory []directoryEntry // by the depth highest bits of a tag
 	depth     int
 	pageCount int
 
@@ -92,14 +101,15 @@ type index struct {
 }
 
 func newIndex() index {
-	return index{directory: []*page{{slots: make([]uint64, pageSlotCount)}}, pageCount: 1}
+	first := &page{slotTable: make(slotTable, pageSlotCount)}
+	return index{directory: []directoryEntry{first.buildEntry()}, pageCount: 1}
 }
 
 func (x *index) allocatePage(depth int) *page {
 	if spare := x.spare; spare != nil {
 		x.spare = nil
-		clear(spare.slots)
-		return &page{slots: spare.slots, depth: depth}
+		clear(spare.slotTable)
+		return &page{slotTable: spare.slotTable, depth: depth}
 	}
 	if len(x.slabMemory) == 0 {
 		slab := offheap.Map(offheap.HugePageSize, len(x.slabs) > 0)
@@ -107,21 +117,44 @@ func (x *index) allocatePage(depth int) *page {
 	}
 	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&x.slabMemory[0])), pageSlotCount)
 	x.slabMemory = x.slabMemory[pageBytes:]
-	return &page{slots: slots, depth: depth}
+	return &page{slotTable: slots, depth: depth}
 }
 
-// prefetchSlots starts to load the home slots of hashes.
-func (x *index) prefetchSlots(hashes []keyHash) {
-	for _, hash := range hashes {
-		cacheline.Prefetch(x.getPage(hash.getTag()))
+// prefetchSlots starts to load the first slots of each search, and for the writer its page.
+func (x *index) prefetchSlots(burst *cacheline.Burst, searches []search, isWriter bool) {
+	for index := range searches {
+		burst.AddLine(cacheline.GetAddress(x.getEntry(searches[index].tag)))
 	}
-	for _, hash := range hashes {
-		t := hash.getTag()
-		cacheline.Prefetch(&x.getPage(t).slots[t.getHomeIndex()])
+	burst.PrefetchLines()
+	for index := range searches {
+		const probedBytes = 56
+		s := &searches[index]
+		entry := x.getEntry(s.tag)
+		if burst.AddPair(cacheline.GetAddress(entry.firstSlot)+8*uintptr(s.slotIndex), probedBytes); isWriter {
+			burst.AddLine(cacheline.GetAddress(entry.page))
+		}
+	}
+	burst.PrefetchLines()
+}
+
+// probeTag advances s to the next slot that is empty or has its tag, and returns that.
+func (x *index) probeTag(s *search) slot {
+	slots := x.getSlots(s.tag)
+	for slotIndex := int(s.slotIndex); ; slotIndex = getNextIndex(slotIndex) {
+		if found := slots.getSlot(slotIndex); found == emptySlot || found.getTag() == s.tag {
+			s.slotIndex = int16(slotIndex)
+			return found
+		}
 	}
 }
 
-func (x *index) getPage(t tag) *page { return x.directory[t>>(tagBits-x.depth)] }
+func (x *index) getSlots(t tag) slotTable {
+	return unsafe.Slice(x.getEntry(t).firstSlot, pageSlotCount)
+}
+
+func (x *index) getEntry(t tag) *directoryEntry { return &x.directory[t>>(uint(tagBits-x.depth)&31)] }
+
+func (x *index) getPage(t tag) *page { return x.getEntry(t).page }
 
 func (x *index) getSize() int64 { return int64(x.pageCount) * pageBytes }
 
@@ -136,13 +169,13 @@ func (x *index) splitPage(t tag, lock *spinlock.WriterLock) {
 			for half.getSlot(targetIndex) != emptySlot {
 				targetIndex = getNextIndex(targetIndex)
 			}
-			half.slots[targetIndex] = uint64(s)
+			half.setSlot(targetIndex, s)
 			half.rowCount++
 		}
 	}
 	directory, depth := x.directory, x.depth
 	if full.depth == depth {
-		directory, depth = make([]*page, 2*len(directory)), depth+1
+		directory, depth = make([]directoryEntry, 2*len(directory)), depth+1
 		for entry := range directory {
 			directory[entry] = x.directory[entry/2]
 		}
@@ -152,7 +185,7 @@ func (x *index) splitPage(t tag, lock *spinlock.WriterLock) {
 
 	lock.ExcludeReaders()
 	for offset := range entryCount {
-		directory[firstEntry+offset] = halves[2*offset/entryCount]
+		directory[firstEntry+offset] = halves[2*offset/entryCount].buildEntry()
 	}
 	x.directory, x.depth, x.spare = directory, depth, full
 	x.pageCount++

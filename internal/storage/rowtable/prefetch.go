@@ -11,22 +11,55 @@ import (
 
 const (
 	// prefetchCount is the number of rows whose cache misses overlap.
-	prefetchCount = 64
+	prefetchCount = 128
 	// typicalRowSize is the bytes of a row that a Get is expected to read.
-	typicalRowSize = 128
+	typicalRowSize = 129
 )
+
+// search has what the steps of one lookup share.
+type search struct {
+	key []byte
+	// owner is zero until getOwner has run.
+	owner fingerprint.Hash
+	tag   tag
+	// slotIndex is at or before the first slot that is empty or has tag, as long as the index does not change.
+	slotIndex int16
+	// isInsertion is that of a Write.
+	isInsertion bool
+}
+
+func newSearch(key []byte) search {
+	var s search
+	s.startSearch(key, rowkey.HashKey(key))
+	return s
+}
+
+// startSearch takes the rowkey.HashKey of key.
+func (s *search) startSearch(key []byte, hash uint64) {
+	s.key, s.owner, s.tag = key, 0, getTag(hash)
+	s.restartProbe()
+}
+
+func (s *search) restartProbe() { s.slotIndex = int16(s.tag.getHomeIndex()) }
+
+func (s *search) getOwner() fingerprint.Hash {
+	if s.owner == 0 {
+		s.owner = fingerprint.HashOwner(s.key)
+	}
+	return s.owner
+}
 
 // ResolveRows is Get for many rows, whose cache misses overlap. It skips unknown rows and long values, and appends the other values to buffer.
 func (t *Table) ResolveRows(buffer []byte, rows []*rowkey.Lookup) (extended []byte) {
-	var hashes [prefetchCount]keyHash
+	var searches [prefetchCount]search
 	for group := range slices.Chunk(rows, prefetchCount) {
 		for offset, r := range group {
-			hashes[offset] = keyHash(r.Hash)
+			searches[offset].startSearch(r.Key, r.Hash)
 		}
 		t.Readers.Lock()
-		slotIndexes := t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].Key })
+		t.prefetchRows(searches[:len(group)], false)
 		for offset, r := range group {
-			if value, exists, isKnown := t.findValueLocked(keyHash(r.Hash), r.Key, int(slotIndexes[offset])); isKnown && len(value) <= maxOverwrittenValueSize {
+			if value, exists, isKnown := t.findValueLocked(&searches[offset]); isKnown && len(value) <= maxOverwrittenValueSize {
 				buffer = append(buffer, value...)
 				r.Value, r.Exists, r.IsResolved = slices.Clip(buffer[len(buffer)-len(value):]), exists, true
 			}
@@ -47,23 +80,27 @@ func (t *Table) MayHaveEvicted(keys []order.KeyHash) bool {
 	return isFound
 }
 
-// prefetchRows loads the slots of up to prefetchCount hashes, and then each row that they name, or else the fingerprint of its key.
-// It returns for each the first slot that is empty or has its tag.
-func (t *Table) prefetchRows(hashes []keyHash, getKey func(index int) []byte) (slotIndexes [prefetchCount]uint16) {
-	t.index.prefetchSlots(hashes)
-	for index, hash := range hashes {
-		tag := hash.getTag()
-		p, slotIndex := t.index.getPage(tag), tag.getHomeIndex()
-		s := p.getSlot(slotIndex)
-		for ; s != emptySlot && s.getTag() != tag; s = p.getSlot(slotIndex) {
-			slotIndex = getNextIndex(slotIndex)
-		}
-		if slotIndexes[index] = uint16(slotIndex); s != emptySlot {
-			r := t.getRow(s.getAddress())
-			cacheline.PrefetchSlice(r[:min(typicalRowSize, len(r))])
-		} else if t.evicted.GetCount() > 0 {
-			t.evicted.PrefetchSlot(fingerprint.HashOwner(getKey(index)))
+// PrefetchFingerprints prepares for calls of MayHaveEvicted with keys.
+func (t *Table) PrefetchFingerprints(keys []order.KeyHash) {
+	for group := range slices.Chunk(keys, prefetchCount) {
+		t.Readers.Lock()
+		t.evicted.PrefetchRecords(group)
+		t.Readers.Unlock()
+	}
+}
+
+// prefetchRows loads the slots of searches, and then each row that they name, or else the fingerprint of its key.
+// It advances each search to the first slot that is empty or has its tag.
+func (t *Table) prefetchRows(searches []search, isWriter bool) {
+	var burst cacheline.Burst
+	t.index.prefetchSlots(&burst, searches, isWriter)
+	for index := range searches {
+		s := &searches[index]
+		if found := t.index.probeTag(s); found != emptySlot {
+			burst.AddRange(cacheline.GetSliceAddress(t.getRow(found.getAddress())), typicalRowSize)
+		} else if !s.isInsertion && t.evicted.GetCount() > 0 {
+			t.evicted.AddToBurst(&burst, s.getOwner())
 		}
 	}
-	return slotIndexes
+	burst.PrefetchLines()
 }

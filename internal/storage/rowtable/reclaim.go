@@ -1,6 +1,9 @@
 package rowtable
 
-import "github.com/vurelia/onetrip/internal/storage/fingerprint"
+import (
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
+)
 
 // Segments are compacted while the live bytes are less than this many times the dead ones. At the
 // size limit, the table spends more copying, and the most to avoid its first eviction.
@@ -71,46 +74,48 @@ func (t *Table) findCandidates() (oldest, sparsest *segment) {
 
 // drainSegment moves or evicts each live row of drained, and releases it.
 func (t *Table) drainSegment(drained *segment, policy retention) {
-	var hashes [prefetchCount]keyHash
+	var burst cacheline.Burst
+	var searches [prefetchCount]search
 	var addresses [prefetchCount]address
 	for offset := 0; offset < drained.writtenBytes; {
 		rowCount := 0
 		for offset < drained.writtenBytes && rowCount < prefetchCount {
 			r := row(drained.Memory[offset:])
 			if !r.isDead() {
-				hashes[rowCount], addresses[rowCount] = t.hashKey(r.getKey()), drained.getAddress(offset)
+				s := &searches[rowCount]
+				s.startSearch(r.getKey(), rowkey.HashKey(r.getKey()))
+				addresses[rowCount] = drained.getAddress(offset)
 				if rowCount++; policy != retainAll {
-					t.evicted.PrefetchSlot(fingerprint.HashOwner(r.getKey()))
+					t.evicted.AddToBurst(&burst, s.getOwner())
 				}
 			}
 			offset += r.getSize()
 		}
-		t.index.prefetchSlots(hashes[:rowCount])
+		t.index.prefetchSlots(&burst, searches[:rowCount], true)
 		for index := range rowCount {
-			t.drainRow(hashes[index], addresses[index], policy)
+			t.drainRow(&searches[index], addresses[index], policy)
 		}
 		t.AdmitReaders()
 	}
 	t.releaseSegment(drained)
 }
 
-func (t *Table) drainRow(hash keyHash, source address, policy retention) {
-	tag := hash.getTag()
-	p := t.index.getPage(tag)
-	slotIndex := p.findAddress(tag, source)
-	s := p.getSlot(slotIndex)
-	if r := t.getRow(source); policy == retainAll || policy == retainUsed && s.wasUsed() {
+func (t *Table) drainRow(s *search, source address, policy retention) {
+	slots := t.index.getSlots(s.tag)
+	slotIndex := slots.findAddress(s.tag, source)
+	found := slots.getSlot(slotIndex)
+	if r := t.getRow(source); policy == retainAll || policy == retainUsed && found.wasUsed() {
 		if target, isStored := t.appendRow(r.getKey(), r.getValue()); isStored {
-			moved := newSlot(tag, target)
+			moved := newSlot(s.tag, target)
 			if policy == retainAll {
-				moved |= s & usedBit
+				moved |= found & usedBit
 			}
 			t.ExcludeReaders()
-			p.setSlot(slotIndex, moved)
+			slots.setSlot(slotIndex, moved)
 			t.markDead(source)
 			return
 		}
 	}
-	t.addFingerprint(t.getRow(source).getKey())
-	t.removeRow(p, slotIndex)
+	t.addFingerprint(s)
+	t.removeRow(s.tag, slotIndex)
 }

@@ -71,7 +71,7 @@ func (t *Table) getSegmentSize() int {
 }
 
 func (t *Table) getRow(a address) row {
-	return t.segments[a/addressesPerSegment].Memory[a%addressesPerSegment*rowAlignment:]
+	return t.memories[a/addressesPerSegment][a%addressesPerSegment*rowAlignment:]
 }
 
 // appendRow writes a row that no slot names yet.
@@ -123,13 +123,13 @@ func (t *Table) markDead(a address) {
 // openSegment replaces the active segment. It reports false if no segment number is free.
 func (t *Table) openSegment() bool {
 	t.AdmitReaders()
-	segments := t.segments
+	segments, memories := t.segments, t.memories
 	if segments == nil {
-		segments = []*segment{nil}
+		segments, memories = []*segment{nil}, [][]byte{nil}
 	}
 	number := 1 + slices.Index(segments[1:], nil)
 	if number == 0 {
-		number, segments = len(segments), append(segments, nil)
+		number, segments, memories = len(segments), append(segments, nil), append(memories, nil)
 	}
 	if number == maxSegmentCount {
 		return false
@@ -137,8 +137,8 @@ func (t *Table) openSegment() bool {
 	t.arena.openedCount++
 	t.arena.active = &segment{Mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
 	t.ExcludeReaders()
-	segments[number] = t.arena.active
-	t.segments = segments
+	segments[number], memories[number] = t.arena.active, t.arena.active.Memory
+	t.segments, t.memories = segments, memories
 	return true
 }
 
@@ -158,7 +158,7 @@ func (t *Table) acquireMapping() offheap.Mapping {
 // releaseSegment makes s, which has no live row, the spare segment.
 func (t *Table) releaseSegment(s *segment) {
 	t.ExcludeReaders()
-	t.segments[s.number] = nil
+	t.segments[s.number], t.memories[s.number] = nil, nil
 	t.AdmitReaders()
 	t.arena.deadBytes -= int64(s.deadBytes)
 	if previous := t.arena.spare; previous != nil {

@@ -26,7 +26,7 @@ type Write struct {
 	IsDeleted bool
 	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
 	IsOverwrite bool
-	// IsInsertion may be set if the store has no row of Key. It matters only for a key that the table does not hold.
+	// IsInsertion may be set if the store has no row of Key. It saves the search for its fingerprint, or for an earlier token.
 	IsInsertion bool
 	// ReplacedSize is set by Apply: to 0 if the store had no row of Key, and otherwise to its sortedrun.MeasureRow or to sortedrun.UnknownSize.
 	ReplacedSize uint32
@@ -42,6 +42,8 @@ type Table struct {
 	spinlock.WriterLock
 	index    index
 	segments []*segment // by segment number; nil if unused
+	// memories has the Memory of each of segments, which saves a lookup the cache miss of the segment.
+	memories [][]byte
 	filter   *fingerprint.Filter
 	// While hasAllKeys holds, each row of the store is in the table or has its own element of evicted.
 	hasAllKeys atomic.Bool
@@ -53,6 +55,7 @@ type Table struct {
 	liveSize                          atomic.Int64
 	arena                             arena
 	preallocated                      mappingPool
+	searches                          [prefetchCount]search // a buffer of visitWrites
 }
 
 // maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
@@ -67,29 +70,33 @@ func New(limitBytes int64) *Table {
 // Get appends the value of key to buffer. If isKnown is false, the table lacks the key and the store
 // may have it. After MarkComplete, that holds for an absent key with a probability of 2^-40 for each evicted one.
 func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) {
-	hash := t.hashKey(key)
+	s := newSearch(key)
 	t.Readers.Lock()
 	defer t.Readers.Unlock()
-	value, exists, isKnown := t.findValueLocked(hash, key, hash.getTag().getHomeIndex())
+	value, exists, isKnown := t.findValueLocked(&s)
 	return append(buffer, value...), exists, isKnown
 }
 
 // findValueLocked returns a value that is valid while the caller holds the mutex.
-func (t *Table) findValueLocked(hash keyHash, key []byte, firstIndex int) (value []byte, exists, isKnown bool) {
-	p, slotIndex, r := t.findRowFrom(hash, key, firstIndex)
+func (t *Table) findValueLocked(s *search) (value []byte, exists, isKnown bool) {
+	found, r := t.findRow(s)
 	if r == nil {
-		return nil, false, t.isKnownAbsentLocked(key)
+		return nil, false, t.isKnownAbsentLocked(s)
 	}
-	if s := p.getSlot(slotIndex); !s.wasUsed() {
-		atomic.StoreUint64(&p.slots[slotIndex], uint64(s|usedBit))
+	if !found.wasUsed() {
+		atomic.StoreUint64(&t.index.getSlots(s.tag)[s.slotIndex], uint64(found|usedBit))
 	}
 	return r.getValue(), true, true
 }
 
 // isKnownAbsentLocked reports whether the store lacks a key that has no row in the table.
-func (t *Table) isKnownAbsentLocked(key []byte) bool {
-	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.ExcludesHash(fingerprint.HashOwner(key))
-	return isCovered && !t.evicted.ContainsKey(key)
+func (t *Table) isKnownAbsentLocked(s *search) bool {
+	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.ExcludesHash(s.getOwner())
+	return isCovered && !t.hasFingerprint(s)
+}
+
+func (t *Table) hasFingerprint(s *search) bool {
+	return t.evicted.GetCount() > 0 && t.evicted.ContainsHash(s.getOwner())
 }
 
 // IsComplete reports whether the table holds every row, as of the last change.
@@ -118,18 +125,18 @@ func (t *Table) SetFilter(filter *fingerprint.Filter) {
 }
 
 // addFingerprint precedes the removal of an evicted row.
-func (t *Table) addFingerprint(key []byte) {
+func (t *Table) addFingerprint(s *search) {
 	if t.evicted.GetSize() > t.fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	if !t.hasDroppedKeys {
-		t.evicted.AddHash(fingerprint.HashOwner(key), &t.WriterLock)
+		t.evicted.AddHash(s.getOwner(), &t.WriterLock)
 	}
 }
 
 // removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
 // another key's, unless the store has this key and the table has seen all of them.
-func (t *Table) removeFingerprint(write *Write, measureStored func(key string) uint32) {
+func (t *Table) removeFingerprint(s *search, write *Write, measureStored func(key string) uint32) {
 	if !t.hasAllKeys.Load() {
 		return
 	}
@@ -138,7 +145,7 @@ func (t *Table) removeFingerprint(write *Write, measureStored func(key string) u
 		write.ReplacedSize = measureStored(write.Key)
 	}
 	if write.ReplacedSize > 0 {
-		t.evicted.RemoveHash(fingerprint.HashOwner(write.GetKey()), &t.WriterLock)
+		t.evicted.RemoveHash(s.getOwner(), &t.WriterLock)
 	}
 }
 
@@ -176,7 +183,7 @@ func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
 // segment is evicted at once. measureStored returns the ReplacedSize of a key. It is
 // called only for a key that matches the fingerprint of an evicted one.
 func (t *Table) Apply(writes []Write, measureStored func(key string) uint32) {
-	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, measureStored) })
+	t.visitWrites(writes, func(s *search, write *Write) { t.applyWrite(s, write, measureStored) })
 }
 
 // CacheRows adds current rows of the store, and may evict others.
@@ -187,26 +194,29 @@ func getUnknownSize(string) uint32 { return sortedrun.UnknownSize }
 // LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
 func (t *Table) LoadRows(rows []Write) {
 	t.preallocateSegments()
-	t.visitWrites(rows, func(hash keyHash, write *Write) {
+	t.visitWrites(rows, func(s *search, write *Write) {
 		if !t.arena.hasEvictedSegment {
-			t.applyWrite(hash, write, getUnknownSize)
-		} else if _, _, r := t.findRow(hash, write.GetKey()); r == nil {
-			t.addFingerprint(write.GetKey())
+			t.applyWrite(s, write, getUnknownSize)
+		} else if _, r := t.findRow(s); r == nil {
+			t.addFingerprint(s)
 		}
 	})
 }
 
-// visitWrites passes each write to visit with its hash, after a prefetch of its row.
-func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Write)) {
-	var hashes [prefetchCount]keyHash
+// visitWrites passes each write to visit with a new search for it, after a prefetch of its row.
+func (t *Table) visitWrites(writes []Write, visit func(s *search, write *Write)) {
+	searches := &t.searches
+	defer clear(searches[:min(len(writes), prefetchCount)])
 	for group := range slices.Chunk(writes, prefetchCount) {
 		for offset := range group {
-			hashes[offset] = keyHash(group[offset].GetHash())
+			searches[offset].startSearch(group[offset].GetKey(), group[offset].GetHash())
+			searches[offset].isInsertion = group[offset].IsInsertion
 		}
-		t.prefetchRows(hashes[:len(group)], func(index int) []byte { return group[index].GetKey() })
+		t.prefetchRows(searches[:len(group)], true)
 		for offset := range group {
 			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.GetSize()
-			visit(hashes[offset], &group[offset])
+			searches[offset].restartProbe()
+			visit(&searches[offset], &group[offset])
 			if t.arena.openedCount != segmentCount || t.evicted.GetSize() != fingerprintBytes {
 				t.reclaimSegments()
 			}
@@ -227,31 +237,31 @@ func (w *Write) GetHash() uint64 {
 	return rowkey.HashKey(w.GetKey())
 }
 
-func (t *Table) applyWrite(hash keyHash, write *Write, measureStored func(key string) uint32) {
-	p, slotIndex, previous := t.findRow(hash, write.GetKey())
+func (t *Table) applyWrite(s *search, write *Write, measureStored func(key string) uint32) {
+	found, previous := t.findRow(s)
 	if previous != nil {
 		write.ReplacedSize = sortedrun.MeasureRow(len(write.Key), previous.getValueSize())
-	} else if write.ReplacedSize = sortedrun.UnknownSize; t.isKnownAbsentLocked(write.GetKey()) { // The writer needs no mutex to read.
+	} else if write.ReplacedSize = sortedrun.UnknownSize; write.IsInsertion || t.isKnownAbsentLocked(s) { // The writer needs no mutex to read.
 		write.ReplacedSize = 0
 	}
-	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
+	isResident := !write.IsDeleted && t.setRow(s, found, previous, write)
 	isEvicted := !write.IsDeleted && !isResident
-	hadFingerprint := write.ReplacedSize == sortedrun.UnknownSize && t.evicted.ContainsKey(write.GetKey())
+	hadFingerprint := write.ReplacedSize == sortedrun.UnknownSize && t.hasFingerprint(s)
 	if isEvicted {
-		t.addFingerprint(write.GetKey())
+		t.addFingerprint(s)
 	}
 	if hadFingerprint {
-		t.removeFingerprint(write, measureStored)
+		t.removeFingerprint(s, write, measureStored)
 	}
 	if previous != nil && !isResident {
-		t.removeRow(p, slotIndex)
+		t.removeRow(s.tag, int(s.slotIndex))
 	}
 }
 
-// setRow stores write in a slot that findRow returned, and reports false if no segment can hold it.
-func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write) bool {
+// setRow stores write in the slot at which findRow has ended, and reports false if no segment can hold it.
+func (t *Table) setRow(s *search, found slot, previous row, write *Write) bool {
 	if previous != nil && len(write.Value) <= maxOverwrittenValueSize && computeRowSize(len(write.Key), len(write.Value)) <= previous.getSize() {
-		t.overwriteRow(p.getSlot(slotIndex).getAddress(), write.Value)
+		t.overwriteRow(found.getAddress(), write.Value)
 		return true
 	}
 	address, isAppended := t.appendRow(write.GetKey(), write.Value)
@@ -259,17 +269,22 @@ func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Wri
 		return false
 	}
 	t.ExcludeReaders()
-	replaced := p.getSlot(slotIndex)
-	p.setSlot(slotIndex, newSlot(tag, address)|replaced&usedBit)
+	slots := t.index.getSlots(s.tag)
+	replaced := slots.getSlot(int(s.slotIndex))
+	slots.setSlot(int(s.slotIndex), newSlot(s.tag, address)|replaced&usedBit)
 	if previous != nil {
 		t.markDead(replaced.getAddress())
-	} else if p.rowCount++; p.rowCount >= maxPageRows {
-		t.index.splitPage(tag, &t.WriterLock)
+		return true
+	}
+	p := t.index.getPage(s.tag)
+	if p.rowCount++; p.rowCount >= maxPageRows {
+		t.index.splitPage(s.tag, &t.WriterLock)
 	}
 	return true
 }
 
-func (t *Table) removeRow(p *page, slotIndex int) {
+func (t *Table) removeRow(rowTag tag, slotIndex int) {
+	p := t.index.getPage(rowTag)
 	address := p.getSlot(slotIndex).getAddress()
 	t.ExcludeReaders()
 	p.removeSlot(slotIndex)
@@ -287,7 +302,7 @@ func (t *Table) Clear() {
 		}
 	}
 	t.ExcludeReaders()
-	t.index, t.segments = empty, nil
+	t.index, t.segments, t.memories = empty, nil, nil
 	t.arena, t.hasDroppedKeys = arena{}, false
 	t.publishStatistics()
 	go func() {
@@ -297,26 +312,15 @@ func (t *Table) Clear() {
 	}()
 }
 
-func (t *Table) hashKey(key []byte) keyHash { return keyHash(rowkey.HashKey(key)) }
-
-// findRow returns the slot and the row of key, or the empty slot for it and nil.
-func (t *Table) findRow(hash keyHash, key []byte) (p *page, slotIndex int, found row) {
-	return t.findRowFrom(hash, key, hash.getTag().getHomeIndex())
-}
-
-// findRowFrom is findRow for a search that has reached the slot firstIndex.
-func (t *Table) findRowFrom(hash keyHash, key []byte, firstIndex int) (p *page, slotIndex int, found row) {
-	tag := hash.getTag()
-	p = t.index.getPage(tag)
-	for slotIndex = firstIndex; ; slotIndex = getNextIndex(slotIndex) {
-		s := p.getSlot(slotIndex)
-		if s == emptySlot {
-			return p, slotIndex, nil
+// findRow advances s to the slot of its key, or to the empty slot for it. It returns that slot, and the row or nil.
+func (t *Table) findRow(s *search) (slot, row) {
+	for ; ; s.slotIndex = int16(getNextIndex(int(s.slotIndex))) {
+		found := t.index.probeTag(s)
+		if found == emptySlot {
+			return found, nil
 		}
-		if s.getTag() == tag {
-			if r := t.getRow(s.getAddress()); bytes.Equal(r.getKey(), key) {
-				return p, slotIndex, r
-			}
+		if r := t.getRow(found.getAddress()); bytes.Equal(r.getKey(), s.key) {
+			return found, r
 		}
 	}
 }

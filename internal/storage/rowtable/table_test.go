@@ -28,7 +28,8 @@ func checkAccounting(t *testing.T, table *Table) (rowCount int) {
 	t.Helper()
 	var indexedBytes, writtenBytes int64
 	isVisited := map[*page]bool{}
-	for _, p := range table.index.directory {
+	for _, entry := range table.index.directory {
+		p := entry.page
 		for slotIndex := 0; slotIndex < pageSlotCount && !isVisited[p]; slotIndex++ {
 			if s := p.getSlot(slotIndex); s != emptySlot {
 				rowCount++

@@ -89,9 +89,12 @@ func (l *changeLog) allocateChange() *change {
 			l.rebuildBuckets(bucketCount)
 		}
 	}
+	if l.next%prefetchDistance == 0 {
+		last := l.slabs[len(l.slabs)-1]
+		cacheline.Prefetch((*[prefetchDistance]change)(last.changes[(l.next+prefetchDistance)%changesPerSlab:]))
+	}
 	l.next++
-	cacheline.Prefetch(&l.slabs[len(l.slabs)-1].changes[(l.next+prefetchDistance)%changesPerSlab])
-	return l.getChange(l.next - 1)
+	return &l.slabs[len(l.slabs)-1].changes[(l.next-1)%changesPerSlab]
 }
 
 // allocateData returns memory for the content of the last change, which is reused after the release of that.
@@ -168,8 +171,6 @@ func (l *changeLog) insertNumber(hash uint64, number changeNumber) {
 		b.lastOverflow = number
 	}
 }
-
-func (l *changeLog) prefetchBucket(hash uint64) { cacheline.Prefetch(l.getBucket(hash, 0)) }
 
 // guessChange returns a change that probably has hash, or nil. It does not access that change.
 func (l *changeLog) guessChange(hash uint64) *change {

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/platform/formats"
+	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -170,4 +171,32 @@ func TestPrefetchedRowDoesNotHideAnAppliedWrite(t *testing.T) {
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()
 	d.requireReply("GET k", "written")
+}
+
+func TestOnlyRowsThatTheStoreLacksAreInsertions(t *testing.T) {
+	d, _ := newHookedDriver(t, largeLimits)
+	testutil.WaitUntil(t, "the store is resident", d.store.IsResident)
+	d.requireReply("MSET {k}stored 1 {k}recreated 1 {k}unresolved 1", "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	lines := []string{"SET {k}stored 2", "DEL {k}recreated", "SET {k}recreated 2", "ONCE token INCR {k}added", "INCR {k}added"}
+	var payloads [][]byte
+	for _, line := range lines {
+		payloads = append(payloads, compileLine(t, line).Payload)
+	}
+	d.PrefetchMemory(payloads)
+	for _, line := range append(lines[:4:4], "SET {k}unresolved 2") {
+		d.executeOperation(compileLine(t, line))
+	}
+	d.Checkpoint(d.position, nil)
+	insertions := slices.DeleteFunc(d.batch.buildWrites(d.store), func(write store.Write) bool { return !write.IsInsertion })
+	if len(insertions) != 2 || !strings.HasSuffix(insertions[0].Key, "{k}added") || !strings.HasSuffix(insertions[1].Key, "token") {
+		t.Fatalf("the insertions are %+v, expected those of {k}added and the token", insertions)
+	}
+	d.submitBatch()
+	d.requireReply(lines[4], ":2") // Its lookup still has the key as absent.
+	d.Checkpoint(d.position, nil)
+	if writes := d.batch.buildWrites(d.store); len(writes) != 1 || writes[0].IsInsertion {
+		t.Errorf("the second increment has the writes %+v, expected one that is no insertion", writes)
+	}
 }

@@ -26,6 +26,8 @@ type change struct {
 	previousDistance changeNumber
 	keyLength        int32
 	exists           bool
+	// isInsertion may be set if the store has no row of the key before this change.
+	isInsertion bool
 	// isLatest means that the key has no later change, and is outside the expiry index.
 	isLatest bool
 	// isLargeValueRequested means that prefetchLargeValue has queued the row since it entered the journal.
@@ -72,17 +74,17 @@ func (j *journal) findChange(key []byte, hash uint64) *change {
 	return c
 }
 
-// appendChange copies key and v.value.
-func (j *journal) appendChange(position order.Position, key []byte, v version) *change {
+// appendChange copies key and value. It takes no version, whose copy would stall the processor.
+func (j *journal) appendChange(position order.Position, key, value []byte, largeValue *rowformat.LargeValue, exists bool) *change {
 	j.entries = slices.Grow(j.entries, 1)[:len(j.entries)+1]
 	entry := &j.entries[len(j.entries)-1]
 	entry.position, entry.number, entry.keyCountDelta, entry.slot = position, j.log.next, j.nextKeyCountDelta, rowformat.GetRecordSlot(key)
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
 	// A composite literal would be built on the stack and copied, which takes several times as long.
-	c.data, c.largeValue, c.position, c.keyLength, c.exists = j.log.allocateData(len(key)+len(v.value)), v.largeValue, position, int32(len(key)), v.exists
-	c.hash, c.previousDistance, c.isLatest, c.isLargeValueRequested, c.isCounted = 0, 0, false, false, false
-	copy(c.data[copy(c.data, key):], v.value)
+	c.data, c.largeValue, c.position, c.keyLength, c.exists = j.log.allocateData(len(key)+len(value)), largeValue, position, int32(len(key)), exists
+	c.hash, c.previousDistance, c.isInsertion, c.isLatest, c.isLargeValueRequested, c.isCounted = 0, 0, false, false, false, false
+	copy(c.data[copy(c.data, key):], value)
 	if entry.shortSize = int32(len(c.data)); len(c.data) >= minCountedBytes || c.isLarge() {
 		entry.shortSize = 0
 	}
@@ -98,14 +100,17 @@ func (j *journal) uncountChange(c *change) {
 	}
 }
 
-// indexChange makes c, the last change, the result of findChange for its key, which has hash.
-func (j *journal) indexChange(c *change, hash uint64) {
-	if previous := j.log.indexLast(hash); previous != nil {
-		c.isLargeValueRequested = previous.isLargeValueRequested
-		if c.largeValue != nil && len(previous.data) < minCountedBytes {
-			j.uncountChange(previous)
-		}
+// indexChange makes c, the last change, the result of findChange for its key, which has hash. It reports whether c replaces another.
+func (j *journal) indexChange(c *change, hash uint64) (hasPrevious bool) {
+	previous := j.log.indexLast(hash)
+	if previous == nil {
+		return false
 	}
+	c.isLargeValueRequested = previous.isLargeValueRequested
+	if c.largeValue != nil && len(previous.data) < minCountedBytes {
+		j.uncountChange(previous)
+	}
+	return true
 }
 
 // moveChanges moves the changes at or below through to b, and returns their effect on the key count.

@@ -68,7 +68,7 @@ func (s state) GetRecord(row *rowkey.Lookup) ([]byte, *rowformat.LargeValue, boo
 }
 
 func (s state) SetRecord(row *rowkey.Lookup, encoded []byte, largeValue *rowformat.LargeValue) {
-	s.machine.overlay.putHashedRow(row.Key, row.Hash, version{encoded, largeValue, encoded != nil})
+	s.machine.overlay.putLocatedRow(row, encoded, largeValue, encoded != nil)
 }
 
 func (s state) GetLookahead() *command.Lookahead { return &s.machine.overlay.journal.lookahead }

@@ -64,6 +64,8 @@ func (s *fileStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte
 
 func (s *fileStore) MayHaveEvicted(keys []order.KeyHash) bool { return s.table.MayHaveEvicted(keys) }
 
+func (s *fileStore) PrefetchFingerprints(keys []order.KeyHash) { s.table.PrefetchFingerprints(keys) }
+
 func (s *fileStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -48,6 +48,8 @@ type Store interface {
 	ResolveResident(buffer []byte, rows []*rowkey.Lookup) (extended []byte)
 	// MayHaveEvicted reports false only if GetResident knows every record that keys declare.
 	MayHaveEvicted(keys []order.KeyHash) bool
+	// PrefetchFingerprints prepares for calls of MayHaveEvicted with any of keys. It affects only speed.
+	PrefetchFingerprints(keys []order.KeyHash)
 	// IsResident reports whether GetResident knows every key outside the index at present.
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -31,15 +29,13 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 		batch.writes, batch.summary = append(batch.writes, write), batch.summary.Merge(token.GetSummary())
 		return end
 	}
-	var key []byte
 	for index := range writes {
-		t.index.prefetchShard(xxhash.Sum64String(writes[min(index+2*prefetchDistance, len(writes)-1)].Key))
-		t.index.prefetchHash(xxhash.Sum64String(writes[min(index+prefetchDistance, len(writes)-1)].Key))
 		write := &writes[index]
-		key = append(key[:0], write.Key...)
-		previous, err := t.Get(key)
-		if err != nil {
-			return nil, err
+		var previous []byte
+		if !write.IsInsertion {
+			if previous, err = t.Get(write.GetKey()); err != nil {
+				return nil, err
+			}
 		}
 		var end int64
 		if !write.IsDeleted {
@@ -65,10 +61,8 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 func (t *Table) buildRun(writes []*Write) *run {
 	b := &t.builder
 	b.clearBuilder()
-	var key []byte
 	for _, write := range writes {
-		key = append(key[:0], write.Key...)
-		b.addRecord(key, write.Value)
+		b.addRecord(write.GetKey(), write.Value)
 	}
 	b.finishRun()
 	t.lastSequence++

@@ -37,10 +37,12 @@ type entry uint64
 
 // index is a multimap from the hashes of keys to the groups that hold their records. It is safe for concurrent use.
 type index struct {
-	multiplier    uint64        // random, so that clients cannot aim at one shard
-	sizeBytes     atomic.Int64  // of the entries in memory
-	evictionCount atomic.Uint32 // selects the next shard to evict
-	shards        [1 << shardBits]shard
+	shards        [1 << shardBits]shard // first, so that each fills one cache line
+	multiplier    uint64                // random, so that clients cannot aim at one shard
+	sizeBytes     atomic.Int64          // of the entries in memory
+	evictionCount atomic.Uint32         // selects the next shard to evict
+	fileSystem    vfs.FS
+	directory     string
 }
 
 // shard is a hash table with linear probing and any capacity. Unless that is zero, it has an empty slot.
@@ -48,16 +50,16 @@ type shard struct {
 	mutex      sync.Mutex
 	entries    []entry
 	entryCount int
-	file       shardFile
+	// address and capacity describe entries for a prefetch, which takes no lock and tolerates a mismatched pair.
+	address, capacity atomic.Uintptr
+	file              *shardFile // nil until the first eviction
 }
 
 func newIndex(fileSystem vfs.FS, directory string) *index {
-	x := &index{multiplier: rand.Uint64() | 1}
-	for shardIndex := range x.shards {
-		x.shards[shardIndex].file = shardFile{fileSystem: fileSystem, directory: directory, shardIndex: shardIndex}
-	}
-	return x
+	return &index{multiplier: rand.Uint64() | 1, fileSystem: fileSystem, directory: directory}
 }
+
+func (s *shard) hasEvictedEntries() bool { return s.file != nil && len(s.file.lastEntries) > 0 }
 
 func (x *index) splitHash(hash uint64) (shardIndex int, fingerprint entry) {
 	hash *= x.multiplier
@@ -73,9 +75,17 @@ func (x *index) lockShard(hash uint64) (*shard, entry) {
 }
 
 // getHomeIndex is monotonic in the fingerprint, so a rebuild accesses memory sequentially.
-func (s *shard) getHomeIndex(e entry) int {
-	homeIndex, _ := bits.Mul64(uint64(e&^groupMask), uint64(len(s.entries)))
-	return int(homeIndex)
+func (s *shard) getHomeIndex(e entry) int { return int(e.scaleFingerprint(uint64(len(s.entries)))) }
+
+func (e entry) scaleFingerprint(capacity uint64) uint64 {
+	homeIndex, _ := bits.Mul64(uint64(e&^groupMask), capacity)
+	return homeIndex
+}
+
+func (s *shard) setEntries(entries []entry) {
+	s.entries, s.entryCount = entries, 0
+	s.address.Store(cacheline.GetSliceAddress(entries))
+	s.capacity.Store(uintptr(len(entries)))
 }
 
 func (s *shard) getNextIndex(slotIndex int) int {
@@ -95,18 +105,21 @@ func (s *shard) insertEntry(e entry) {
 	}
 }
 
-// prefetchShard precedes prefetchHash, whose lock would otherwise wait for the shard's own cache lines.
-func (x *index) prefetchShard(hash uint64) {
-	shardIndex, _ := x.splitHash(hash)
-	cacheline.Prefetch(&x.shards[shardIndex])
-}
-
-func (x *index) prefetchHash(hash uint64) {
-	s, fingerprint := x.lockShard(hash)
-	const probedCount = 12
-	homeIndex := s.getHomeIndex(fingerprint)
-	cacheline.PrefetchSlice(s.entries[homeIndex:min(homeIndex+probedCount, len(s.entries))])
-	s.mutex.Unlock()
+// prefetchHashes starts to load the first entries of a search for each of hashes.
+func (x *index) prefetchHashes(hashes []uint64) {
+	const probedBytes = 12 * entrySize
+	var burst cacheline.Burst
+	for _, hash := range hashes {
+		shardIndex, _ := x.splitHash(hash)
+		burst.AddLine(cacheline.GetAddress(&x.shards[shardIndex]))
+	}
+	burst.PrefetchLines()
+	for _, hash := range hashes {
+		shardIndex, fingerprint := x.splitHash(hash)
+		s := &x.shards[shardIndex]
+		burst.AddRange(s.address.Load()+entrySize*uintptr(fingerprint.scaleFingerprint(uint64(s.capacity.Load()))), probedBytes)
+	}
+	burst.PrefetchLines()
 }
 
 // findGroups returns the groups that may hold a key with this hash, each at least once.
@@ -119,7 +132,7 @@ func (x *index) findGroups(hash uint64, canReadFile bool) (numbers []groupNumber
 		}
 	}
 	switch {
-	case len(s.file.lastEntries) == 0:
+	case !s.hasEvictedEntries():
 		return numbers, nil
 	case !canReadFile:
 		return nil, errNotResident
@@ -128,13 +141,14 @@ func (x *index) findGroups(hash uint64, canReadFile bool) (numbers []groupNumber
 }
 
 func (x *index) insertHashes(hashes []uint64, number groupNumber) {
-	for hashIndex, hash := range hashes {
-		x.prefetchShard(hashes[min(hashIndex+2*prefetchDistance, len(hashes)-1)])
-		x.prefetchHash(hashes[min(hashIndex+prefetchDistance, len(hashes)-1)])
-		s, fingerprint := x.lockShard(hash)
-		x.growShard(s, 1)
-		s.insertEntry(fingerprint | entry(number))
-		s.mutex.Unlock()
+	for group := range slices.Chunk(hashes, prefetchCount) {
+		x.prefetchHashes(group)
+		for _, hash := range group {
+			s, fingerprint := x.lockShard(hash)
+			x.growShard(s, 1)
+			s.insertEntry(fingerprint | entry(number))
+			s.mutex.Unlock()
+		}
 	}
 }
 
@@ -166,7 +180,7 @@ func (x *index) removeGroups(isRemoved func(groupNumber) bool) (err error) {
 			}
 		}
 		x.rebuildShard(s, s.entryCount)
-		if err == nil && len(s.file.lastEntries) > 0 {
+		if err == nil && s.hasEvictedEntries() {
 			err = s.file.rewriteEntries(func(stored []entry) []entry { return slices.DeleteFunc(stored, isRemovedEntry) })
 		}
 	})
@@ -176,20 +190,20 @@ func (x *index) removeGroups(isRemoved func(groupNumber) bool) (err error) {
 func (x *index) freeShards() {
 	x.updateShards(func(s *shard) {
 		x.freeShard(s)
-		s.file.lastEntries = nil
+		s.file = nil
 	})
 }
 
 func (x *index) freeShard(s *shard) {
 	x.sizeBytes.Add(-entrySize * int64(len(s.entries)))
 	freeEntries(s.entries)
-	s.entries, s.entryCount = nil, 0
+	s.setEntries(nil)
 }
 
 // rebuildShard moves the entries of s to a table that is sized for entryCount.
 func (x *index) rebuildShard(s *shard, entryCount int) {
 	previous := s.entries
-	s.entries, s.entryCount = allocateEntries((8*entryCount+minLoadEighths-1)/minLoadEighths), 0
+	s.setEntries(allocateEntries((8*entryCount + minLoadEighths - 1) / minLoadEighths))
 	for _, e := range previous {
 		if e != 0 {
 			s.insertEntry(e)

@@ -120,15 +120,19 @@ func mergeEntries(first, second []entry) []entry {
 // evictShards moves the entries of one shard after another to their files, until the index has at most limitBytes.
 func (x *index) evictShards(limitBytes int64) (err error) {
 	for remainingCount := len(x.shards); remainingCount > 0 && err == nil && x.sizeBytes.Load() > limitBytes; remainingCount-- {
-		err = x.evictShard(&x.shards[x.evictionCount.Add(1)%uint32(len(x.shards))])
+		err = x.evictShard(int(x.evictionCount.Add(1) % uint32(len(x.shards))))
 	}
 	return err
 }
 
-func (x *index) evictShard(s *shard) error {
+func (x *index) evictShard(shardIndex int) error {
+	s := &x.shards[shardIndex]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entryCount > 0 {
+		if s.file == nil {
+			s.file = &shardFile{fileSystem: x.fileSystem, directory: x.directory, shardIndex: shardIndex}
+		}
 		evicted := slices.DeleteFunc(slices.Clone(s.entries), func(e entry) bool { return e == 0 })
 		slices.Sort(evicted)
 		if err := s.file.rewriteEntries(func(stored []entry) []entry { return mergeEntries(stored, evicted) }); err != nil {

@@ -25,6 +25,8 @@ import (
 const (
 	// prefetchDistance is how many keys ahead a loop prefetches their slots of the index.
 	prefetchDistance = 16
+	// prefetchCount is the number of lookups whose cache misses overlap.
+	prefetchCount = 64
 	// firstMemorySequence exceeds the sequence of every run in a file, which is the offset of its end.
 	firstMemorySequence = 1 << 62
 )
@@ -104,15 +106,12 @@ func (t *Table) countRecords() (recordCount uint64) {
 
 // PrefetchRows starts to load the parts of the index for rows into the processor's cache.
 func (t *Table) PrefetchRows(rows []*rowkey.Lookup) {
-	var hashes [4 * prefetchDistance]uint64
-	for group := range slices.Chunk(rows, len(hashes)) {
+	var hashes [prefetchCount]uint64
+	for group := range slices.Chunk(rows, prefetchCount) {
 		for index, row := range group {
 			hashes[index] = xxhash.Sum64(row.Key)
-			t.index.prefetchShard(hashes[index])
 		}
-		for _, hash := range hashes[:len(group)] {
-			t.index.prefetchHash(hash)
-		}
+		t.index.prefetchHashes(hashes[:len(group)])
 	}
 }
 

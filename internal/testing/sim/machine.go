@@ -113,6 +113,9 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 
 func (m *machine) PrefetchMemory([][]byte) {}
 
+// PrefetchFingerprints implements replica.StateMachine.
+func (m *machine) PrefetchFingerprints([]order.KeyHash) {}
+
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	m.checkAccess()
 	if position.IsBefore(m.checkpoint.Position) {
