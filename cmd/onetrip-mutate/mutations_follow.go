@@ -6,11 +6,11 @@ const (
 	changeStreamTest       = "backup/dataserver.TestChangesEndAtAFencedSlotOrARestore"
 )
 
-// followMutations breaks rules X20 to X22 in docs/transaction-safety.md.
+// followMutations breaks rules X20 to X22 and X26 in docs/transaction-safety.md.
 var followMutations = []mutation{
 	{"rule X22: each partition keeps its own clock", "convertBatch",
 		"batch.ShiftTimes(-lead)", "",
-		"testing/nodesim.TestFollowerCoversWriteWhileClocksOfAnotherPartitionAreAhead"},
+		"testing/nodesim.TestFollowerOfDatedChangesCoversWriteWhileClocksOfAnotherPartitionAreAhead"},
 	{"rule X20: a log accepts a gap", "addBatch",
 		"batch.After != line.position", "batch.After.IsBefore(line.position)",
 		"backup/changelog.TestWriterRefusesGapsAndRepetitions"},
@@ -29,7 +29,16 @@ var followMutations = []mutation{
 	{"rule X21: changes continue after a slot is fenced", "checkFollowedSlots",
 		"current.Version > run.Version", "false",
 		changeStreamTest},
-	{"rule X22: a restore splits a transaction", "FindPositions",
+	{"rule X22: a restore splits a transaction", "findDatedPositions",
 		"return positions, l.excludeSplitTransactions(positions)", "return positions, nil",
 		restorePositionsTest},
+	{"rule X26: a barrier follows an early reply", "CheckBarrier",
+		"passed[id].IsBefore(revealed)", "revealed.Epoch == 0",
+		"backup/cut.TestBarrierIsBelowEveryFrontierAndAboveEveryRevealedWrite"},
+	{"rule X26: a barrier does not wait for the frontier", "finishFrontierWaits",
+		"frontier.Timestamp < wait.position.Timestamp ||", "",
+		"testing/nodesim.TestRestoreToATimeIsAPrefixOfTheWrites"},
+	{"rule X26: a running node need not confirm a barrier", "listBarrierRelays",
+		"relays[target] = append(relays[target], relay)", "",
+		"testing/nodesim.TestRestoreToATimeIsAPrefixOfWritesAtAnUnreachableSite"},
 }

@@ -184,6 +184,8 @@ type DataServer interface {
 	// CreateCut pins one consistent cut at all replicas, for CutLeaseDuration.
 	CreateCut(ctx context.Context, _ struct{}) (PinnedCut, error)
 	UpdateCutLease(ctx context.Context, lease CutLease) (struct{}, error)
+	// CreateBarrier fails if a partition is unavailable or late, or cannot tell the time.
+	CreateBarrier(ctx context.Context, request BarrierRequest) (Barrier, error)
 	// ReadPartitionClocks fails unless a replica of each of ids can tell the time.
 	ReadPartitionClocks(ctx context.Context, ids []slotmap.PartitionID) (PartitionClocks, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
@@ -237,6 +239,7 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
 		NewJSONRoute("POST /data/cut", AccessAdmin, server.CreateCut),
 		NewJSONRoute("POST /data/cut-lease", AccessAdmin, server.UpdateCutLease),
+		NewJSONRoute("POST /data/barrier", AccessAdmin, server.CreateBarrier),
 		NewJSONRoute("POST /data/clocks", AccessAdmin, server.ReadPartitionClocks),
 		{Pattern: "POST /data/read", Handler: newStreamHandler(server.OpenRows)},
 		{Pattern: "POST /data/changes", Handler: newStreamHandler(server.OpenChanges)},

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/changelog"
 	"github.com/vurelia/onetrip/internal/backup/changestream"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -31,7 +32,7 @@ const (
 	// lostChangesTimeout is how long the minority that may still retain a partition's changes is waited for.
 	lostChangesTimeout = 10 * time.Second
 	// followDrainTimeout bounds the wait for the changes that precede a stop.
-	followDrainTimeout = 5 * time.Second
+	followDrainTimeout = 10 * time.Second
 )
 
 // FollowBackup is CreateBackup, and then appends the cluster's changes to the backup until ctx ends, which is no error. It calls
@@ -74,7 +75,9 @@ type follower struct {
 	cluster   *cluster
 	directory string
 	log       *changelog.Writer
-	clock     *referenceClock
+	// clock dates the changes of a cluster at version 2. A later one has barriers instead.
+	clock    *referenceClock
+	barriers *barrierLogger
 	// syncedByteCount is the length of the log at its last sync.
 	syncedByteCount int64
 	// ctx ends with the first error of a stream.
@@ -93,10 +96,17 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 		return nil, err
 	}
 	f.ctx, f.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	f.clock = &referenceClock{cluster: d.cluster, ids: changelog.ListPartitions(d.cut.Cut)}
-	f.clock.compareClocks(ctx, admin.IdleTimeout)
-	f.streams.Go(func() { f.clock.runComparisons(f.ctx) })
-	for _, id := range f.clock.ids {
+	ids := changelog.ListPartitions(d.cut.Cut)
+	if d.cluster.target.ClusterVersion >= formats.Cluster3 {
+		f.barriers = newBarrierLogger(d.cut.Positions)
+		_ = f.log.AppendBarrier(changestream.Barrier{}) // Each later call returns the error too.
+		f.streams.Go(f.runBarriers)
+	} else {
+		f.clock = &referenceClock{cluster: d.cluster, ids: ids}
+		f.clock.compareClocks(ctx, admin.IdleTimeout)
+		f.streams.Go(func() { f.clock.runComparisons(f.ctx) })
+	}
+	for _, id := range ids {
 		f.streams.Go(func() {
 			f.cancel(f.followPartition(admin.ChangeRead{Partition: id, After: d.cut.Positions[id], Slots: d.cut.Slots}))
 		})
@@ -166,13 +176,9 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 	}
 	drainContext, cancel := context.WithTimeout(f.ctx, followDrainTimeout)
 	defer cancel()
-	err := f.cluster.readClock(drainContext)
+	stopTime, err := f.findStopTime(drainContext)
 	if err == nil {
 		_, err = f.cluster.fetchTarget(drainContext)
-	}
-	stopTime := f.cluster.getLatestTime()
-	if referenceTime, isKnown := f.clock.getLatestTime(); isKnown {
-		stopTime = referenceTime.Add(f.cluster.target.Uncertainty)
 	}
 	if err == nil {
 		err = timer.PollUntil(drainContext, followSyncInterval/5, func() (bool, error) {
@@ -192,6 +198,19 @@ func (f *follower) runUntilStopped(ctx context.Context, manifest *Manifest, onFo
 		return errors.New("the changes of the partitions have no time in common; check that each has a majority, and that their clocks agree")
 	}
 	return nil
+}
+
+// findStopTime returns a time after which the coverage has every write that was acknowledged before the call.
+func (f *follower) findStopTime(ctx context.Context) (time.Time, error) {
+	if f.barriers != nil {
+		barrierTime, err := f.barriers.waitForBarrier(ctx)
+		return barrierTime.Add(-1), err
+	}
+	err := f.cluster.readClock(ctx)
+	if referenceTime, isKnown := f.clock.getLatestTime(); isKnown {
+		return referenceTime.Add(f.cluster.target.Uncertainty), err
+	}
+	return f.cluster.getLatestTime(), err
 }
 
 // followPartition returns only if the partition's changes cannot be continued. It waits for an unavailable partition without a timeout.
@@ -248,8 +267,11 @@ func (f *follower) receiveChanges(ctx context.Context, client admin.Client, acti
 		if err == nil && batch.UnixOffset != f.cluster.target.UnixOffset {
 			err = errors.New("a step of the wall clocks has changed the Unix time of every deadline")
 		}
+		if err == nil && f.clock != nil {
+			encoded = f.clock.convertBatch(ctx, batch, encoded)
+		}
 		if err == nil {
-			err = f.log.AppendBatch(batch, f.clock.convertBatch(ctx, batch, encoded))
+			err = f.log.AppendBatch(batch, encoded)
 		}
 		if err != nil {
 			return localError{err}

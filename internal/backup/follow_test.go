@@ -62,12 +62,14 @@ func (f *followerProcess) waitForCoverage(end time.Time) {
 	})
 }
 
-// readSeparatedTime returns a time that is farther from earlier replies and later requests than the nodes' protocol clocks can differ.
-func readSeparatedTime() time.Time {
-	const maxClockDifference = 300 * time.Millisecond
-	time.Sleep(maxClockDifference)
-	defer time.Sleep(maxClockDifference)
-	return time.Now()
+// waitForBarrier returns the time of a barrier that has every earlier write, and no later one.
+func (f *followerProcess) waitForBarrier() time.Time {
+	f.t.Helper()
+	// A barrier is dated at most the duration of its request after its instant.
+	f.waitForCoverage(time.Now().Add(3 * time.Second))
+	manifest, err := CheckBackup(f.t.Context(), f.directory, io.Discard)
+	testutil.RequireNoError(f.t, err)
+	return manifest.Coverage.End
 }
 
 // This follows "Undo a mistaken write" in docs/backup.md.
@@ -88,7 +90,7 @@ func TestRestoreUntilUndoesAMistakenDelete(t *testing.T) {
 	}
 	source.runCommands(members...)
 	expected, counts := slices.Concat(source.exportLines("key"), source.exportLines("{s}")), load.getCounts(t)
-	until := readSeparatedTime().Format(time.RFC3339Nano)
+	until := follower.waitForBarrier().Format(time.RFC3339Nano)
 	source.runCommands([]any{"DEL", "{s}sold", "{s}queue", "{s}sales", "{s}hold", "key1"}, []any{"ONCE", "order-2", "INCRBY", "{s}orders", 100})
 	follower.waitForCoverage(time.Now())
 	testutil.RequireNoError(t, follower.Process.Signal(syscall.SIGTERM))
@@ -116,8 +118,7 @@ func TestKilledFollowerAndSlotMigrationLeaveRestorableBackups(t *testing.T) {
 	source := startCluster(t, 1)
 	killed, interrupted := startFollowerProcess(source), startFollowerProcess(source)
 	source.runCommands(buildSetCommands("key", 500)...)
-	until, expected := readSeparatedTime(), source.exportLines("")
-	killed.waitForCoverage(until)
+	until, expected := killed.waitForBarrier(), source.exportLines("")
 	testutil.RequireNoError(t, killed.Process.Kill())
 	killed.waitForExit(-1)
 	interrupted.waitForCoverage(until)

@@ -83,11 +83,11 @@ func openBackup(ctx context.Context, directory string, until *time.Time, progres
 		r.log.Close()
 		return b, nil
 	}
-	b.recovery, b.Coverage, b.Until = r, r.log.Coverage, cmp.Or(until, &r.log.Coverage.End).UTC()
-	b.Checksum += "@" + b.Until.Format(time.RFC3339Nano) // A restore to another time must not resume this one.
-	if r.positions, err = r.log.FindPositions(b.Until); err != nil {
+	b.recovery, b.Coverage = r, r.log.Coverage
+	if r.positions, b.Until, err = r.log.FindState(cmp.Or(until, &r.log.Coverage.End).UTC()); err != nil {
 		r.log.Close()
 	}
+	b.Checksum += "@" + b.Until.Format(time.RFC3339Nano) // A restore to another time must not resume this one.
 	return b, err
 }
 

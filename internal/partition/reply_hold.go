@@ -11,7 +11,7 @@ import (
 )
 
 // This file withholds the replies that could reveal a write above a cut, until every partition has passed that cut. A client's
-// next write is then above it too, whatever its partition's clock reads (rule X24).
+// next write is then above it too, whatever its partition's clock reads (rules X24 and X26).
 
 const (
 	// maxReplyHold bounds the delay of a reply, if the release is late or lost.
@@ -25,41 +25,69 @@ type replyHolds struct {
 	holds map[PinID]*replyHold
 	// releasedID is that of the last released hold, whose request may arrive again through a relay.
 	releasedID PinID
-	// replies ascend by executedTimestamp.
+	// replies ascend by executedPosition.
 	replies []heldReply
+	// revealedPosition is the highest executed position at a delivered reply. It is current only while there are holds.
+	revealedPosition order.Position
 	// timedOutID is that of the last hold that released replies at its timeout. Any goroutine may read it.
 	timedOutID atomic.Uint64
 }
 
 type replyHold struct {
-	timestamp order.Timestamp
-	expiry    *time.Timer
-	isActive  bool
+	position order.Position
+	maxDelay time.Duration
+	expiry   *time.Timer
+	isActive bool
 }
 
 type heldReply struct {
-	// executedTimestamp is the highest that the replica had executed.
-	executedTimestamp order.Timestamp
-	done              func(operation.Reply)
-	reply             operation.Reply
+	// executedPosition is the highest that the replica had executed.
+	executedPosition order.Position
+	done             func(operation.Reply)
+	reply            operation.Reply
 }
 
-// HoldReplies withholds the replies that follow an execution above timestamp, until ReleaseReplies or for maxReplyHold.
-func (p *Partition) HoldReplies(ctx context.Context, id PinID, timestamp order.Timestamp) error {
+// HoldReplies withholds the replies that follow an execution above the timestamp of position, until ReleaseReplies or for maxReplyHold.
+func (p *Partition) HoldReplies(ctx context.Context, id PinID, position order.Position) error {
 	return p.callOnLoop(ctx, func() error {
-		h := &p.replyHolds
-		if id == h.releasedID {
-			return nil
-		}
-		if len(h.holds) == 0 {
-			h.holds = map[PinID]*replyHold{}
-			p.replica.ResetExecutedTimestamp() // An earlier epoch may have had higher timestamps.
-		}
-		if h.holds[id] == nil {
-			h.holds[id] = &replyHold{timestamp: timestamp, expiry: time.AfterFunc(replyHoldLifetime, func() { p.expireHold(id) })}
-		}
+		p.addHold(id, position, maxReplyHold)
 		return nil
 	})
+}
+
+func (p *Partition) addHold(id PinID, position order.Position, maxDelay time.Duration) {
+	h := &p.replyHolds
+	if id == h.releasedID {
+		return
+	}
+	if len(h.holds) == 0 {
+		h.holds, h.revealedPosition = map[PinID]*replyHold{}, p.replica.GetExecutedPosition()
+	}
+	if h.holds[id] == nil {
+		h.holds[id] = &replyHold{position: position, maxDelay: maxDelay, expiry: time.AfterFunc(replyHoldLifetime, func() { p.expireHold(id) })}
+	}
+}
+
+// StartBarrier is HoldReplies for at most maxDelay, and does not wait for the loop.
+func (p *Partition) StartBarrier(id PinID, position order.Position, maxDelay time.Duration) {
+	p.inbox.addCall(func() { p.addHold(id, position, maxDelay) })
+}
+
+// FinishBarrier ends the hold of StartBarrier, if it exists. It returns the highest position that a reply could reveal until then.
+func (p *Partition) FinishBarrier(ctx context.Context, id PinID) (order.Position, error) {
+	revealed := make(chan order.Position, 1)
+	if err := p.callOnLoop(ctx, func() error {
+		h := &p.replyHolds
+		if len(h.holds) == 0 {
+			h.revealedPosition = p.replica.GetExecutedPosition()
+		}
+		revealed <- h.revealedPosition
+		h.releaseHold(id)
+		return nil
+	}); err != nil {
+		return order.Position{}, err
+	}
+	return <-revealed, nil
 }
 
 // ReleaseReplies ends a hold, if it exists.
@@ -85,23 +113,35 @@ func (p *Partition) HasHoldTimedOut(id PinID) bool {
 // deliverReply calls done with the reply of an executed operation, now or after the holds that cover it.
 func (p *Partition) deliverReply(done func(operation.Reply), reply operation.Reply) {
 	h := &p.replyHolds
-	if len(h.holds) == 0 || !h.activateHolds(p.replica.GetExecutedTimestamp()) {
+	if len(h.holds) == 0 {
 		done(reply)
 		return
 	}
-	reply.Data = bytes.Clone(reply.Data)
-	h.replies = append(h.replies, heldReply{p.replica.GetExecutedTimestamp(), done, reply})
+	held := heldReply{p.replica.GetExecutedPosition(), done, reply}
+	if !h.activateHolds(held.executedPosition) {
+		h.revealReply(held)
+		return
+	}
+	held.reply.Data = bytes.Clone(reply.Data)
+	h.replies = append(h.replies, held)
 }
 
-// activateHolds starts the timeout of each hold below executedTimestamp, and reports whether there is one.
-func (h *replyHolds) activateHolds(executedTimestamp order.Timestamp) (isHeld bool) {
+func (h *replyHolds) revealReply(held heldReply) {
+	if h.revealedPosition.IsBefore(held.executedPosition) {
+		h.revealedPosition = held.executedPosition
+	}
+	held.done(held.reply)
+}
+
+// activateHolds starts the timeout of each hold below executed, and reports whether there is one.
+func (h *replyHolds) activateHolds(executed order.Position) (isHeld bool) {
 	for _, hold := range h.holds {
-		if hold.timestamp >= executedTimestamp {
+		if executed.Epoch < hold.position.Epoch || hold.position.Timestamp >= executed.Timestamp {
 			continue
 		}
 		if isHeld = true; !hold.isActive {
 			hold.isActive = true
-			hold.expiry.Reset(maxReplyHold)
+			hold.expiry.Reset(hold.maxDelay)
 		}
 	}
 	return isHeld
@@ -115,10 +155,10 @@ func (h *replyHolds) releaseHold(id PinID) {
 	hold.expiry.Stop()
 	delete(h.holds, id)
 	h.releasedID = id
-	for len(h.replies) > 0 && !h.activateHolds(h.replies[0].executedTimestamp) {
+	for len(h.replies) > 0 && !h.activateHolds(h.replies[0].executedPosition) {
 		released := h.replies[0]
 		h.replies[0], h.replies = heldReply{}, h.replies[1:]
-		released.done(released.reply)
+		h.revealReply(released)
 	}
 }
 

@@ -18,3 +18,5 @@ In the first case two of three lags are high, and so is their median. In the sec
 The first to try: use each peer's holdover bounds to detect a step, and keep its earlier lag then. That would not help a node that starts with a wrong clock.
 
 **Test.** `nodesim.TestRestoreDatesWriteOfLaggingOriginWithClockSkew` is an expected failure, for the second case after a step. Its check passes with a right clock. The first case has no test.
+
+**Later.** From cluster version 3 on, [barriers](../design/restore-barriers.md) close the open cases, and their tests pass.

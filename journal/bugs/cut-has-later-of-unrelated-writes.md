@@ -68,3 +68,5 @@ Under steady load each write has such a neighbor, so no time could be restored. 
 
 **Tests.** Those of `nodesim/backup_order_test.go` and `backup_freeze_test.go`, and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer`.
 `TestBackupCutHasAPrefixOfUnrelatedWritesDuringTwoFreezes`, `TestBackupCutHasAPrefixOfUnrelatedWritesUnderClusterVersion1` and `TestRestoreToATimeHasAPrefixOfUnrelatedWritesUnderClusterVersion1` are expected to fail.
+
+**Later.** From cluster version 3 on, [barriers](../design/restore-barriers.md) close the open cases, and their tests pass.

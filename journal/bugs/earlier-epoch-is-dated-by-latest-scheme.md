@@ -14,3 +14,5 @@ So a write of the `leaderless` epoch gets the leader's lag, and not that of its 
 **No fix was attempted**, since no time was left to test one. The first to try: `ClockReading.GetLag` takes a position, and uses the roles of its epoch. `MaxLag` must then cover every epoch of the checkpoint.
 
 **Test.** `nodesim.TestRestoreDatesWriteDuringSchemeChange` is an expected failure. Its check passes if the scheme stays `leaderless`.
+
+**Later.** From cluster version 3 on, [barriers](../design/restore-barriers.md) close the open cases, and their tests pass.

@@ -20,3 +20,5 @@ But `readUnixTime` returns one node's wall clock, moved into its interval. `upda
 That sum also has the node's lag from asymmetric delays, so it needs a test with those and two partitions.
 
 **Test.** `nodesim.TestRestoreDatesWriteAlthoughFollowedNodeHasClockSkew` is an expected failure, for the clock that is ahead. Its check passes with a right clock.
+
+**Later.** From cluster version 3 on, [barriers](../design/restore-barriers.md) close the open cases, and their tests pass.

@@ -66,3 +66,5 @@ That node's writes are dated after their replies, and the additions trusted thos
 A later attempt should first bound an origin's dates by the delay to its own nearest majority.
 
 **Tests.** Those of `nodesim/restore_time_test.go`. `TestRestoreToATimeHasEarlierWriteAtHigherPosition` is an expected failure.
+
+**Later.** From cluster version 3 on, [barriers](../design/restore-barriers.md) close the open cases, and their tests pass.

@@ -41,24 +41,32 @@ type timeline struct {
 	startTime, endTime order.Timestamp
 }
 
-type timelines map[slotmap.PartitionID]*timeline
+// timelines is the extent of a log.
+type timelines struct {
+	partitions map[slotmap.PartitionID]*timeline
+	// hasBarriers means that the barriers determine the coverage, and not the times of the batches.
+	hasBarriers bool
+	// pendingBarriers lack changes, or follow one that does. barrierCoverage spans the others.
+	pendingBarriers []*changestream.Barrier
+	barrierCoverage Coverage
+}
 
-func newTimelines(base cut.Cut) timelines {
-	created := timelines{}
+func newTimelines(base cut.Cut) *timelines {
+	created := &timelines{partitions: map[slotmap.PartitionID]*timeline{}}
 	for _, run := range base.Slots {
-		created[run.Owner] = &timeline{position: base.Positions[run.Owner]}
+		created.partitions[run.Owner] = &timeline{position: base.Positions[run.Owner]}
 	}
 	return created
 }
 
 // ListPartitions returns the partitions whose changes a log of base needs.
 func ListPartitions(base cut.Cut) []slotmap.PartitionID {
-	return slices.Sorted(maps.Keys(newTimelines(base)))
+	return slices.Sorted(maps.Keys(newTimelines(base).partitions))
 }
 
 // addBatch refuses a gap or a repetition (rule X20).
-func (t timelines) addBatch(batch *changestream.Batch) error {
-	line := t[batch.Partition]
+func (t *timelines) addBatch(batch *changestream.Batch) error {
+	line := t.partitions[batch.Partition]
 	if line == nil || batch.After != line.position {
 		return fmt.Errorf("the changes of partition %d after position %v do not continue the earlier ones", batch.Partition, batch.After)
 	}
@@ -72,9 +80,12 @@ func (t timelines) addBatch(batch *changestream.Batch) error {
 	return nil
 }
 
-func (t timelines) getCoverage() Coverage {
+func (t *timelines) getCoverage() Coverage {
+	if t.completeBarriers(); t.hasBarriers {
+		return t.barrierCoverage
+	}
 	startTime, endTime := order.Timestamp(0), order.MaxTimestamp
-	for _, line := range t {
+	for _, line := range t.partitions {
 		startTime, endTime = max(startTime, line.startTime), min(endTime, line.endTime)
 	}
 	truncateTime := func(instant order.Timestamp) time.Time {

@@ -1,6 +1,6 @@
 // Package changelog stores the changes that follow the snapshot of a backup, and applies them to it up to a point in time.
 //
-// The log is a sequence of frames. Each is a frameHeader and one compressed batch of package changestream.
+// The log is a sequence of frames. Each is a frameHeader and one compressed batch or barrier of package changestream.
 package changelog
 
 import (
@@ -60,7 +60,7 @@ type Writer struct {
 
 	mutex                  sync.Mutex
 	byteCount, syncedBytes int64
-	timelines              timelines
+	timelines              *timelines
 	// err is that of the first failed write or sync, after which the file's content is unknown.
 	err error
 }
@@ -77,11 +77,24 @@ func CreateWriter(directory string, base cut.Cut) (*Writer, error) {
 
 // AppendBatch appends batch, whose encoding is encoded. It must start where the previous batch of its partition ended.
 func (w *Writer) AppendBatch(batch *changestream.Batch, encoded []byte) error {
+	return w.appendFrame(encoded, func() error { return w.timelines.addBatch(batch) })
+}
+
+// AppendBarrier appends a barrier that is later than the previous one. In a log with barriers, the first frame is one without
+// positions, and the next barrier is the snapshot's.
+func (w *Writer) AppendBarrier(barrier changestream.Barrier) error {
+	return w.appendFrame(changestream.EncodeBarrier(barrier), func() error {
+		w.timelines.addBarrier(&barrier)
+		return nil
+	})
+}
+
+func (w *Writer) appendFrame(encoded []byte, updateTimelines func() error) error {
 	frame := w.compressor.EncodeAll(encoded, make([]byte, headerBytes, headerBytes+len(encoded)/2))
 	header := frameHeader{length: uint32(len(frame) - headerBytes), checksum: computeChecksum(frame[headerBytes:])}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err = cmp.Or(w.err, w.timelines.addBatch(batch)); w.err == nil {
+	if w.err = cmp.Or(w.err, updateTimelines()); w.err == nil {
 		header.syncedBytes = w.syncedBytes
 		header.encodeInto(frame)
 		_, w.err = w.file.Write(frame)
@@ -108,8 +121,16 @@ func (w *Writer) Sync() (_ Coverage, byteCount int64, _ error) {
 // Close closes the file without a sync.
 func (w *Writer) Close() error { return w.file.Close() }
 
-// readFrame returns the batch at offset, and the offset of the next frame.
-func (l *Log) readFrame(offset int64) (*changestream.Batch, int64, error) {
+func (l *Log) readBatch(offset int64) (*changestream.Batch, error) {
+	content, _, err := l.readFrame(offset)
+	if err != nil {
+		return nil, err
+	}
+	return changestream.DecodeBatch(content)
+}
+
+// readFrame returns the decompressed content of the frame at offset, and the offset of the next one.
+func (l *Log) readFrame(offset int64) ([]byte, int64, error) {
 	readBytes := func(length int64) ([]byte, error) {
 		if offset += length; offset > l.byteCount {
 			return nil, errInvalidFrame
@@ -129,11 +150,8 @@ func (l *Log) readFrame(offset int64) (*changestream.Batch, int64, error) {
 	if content, err = readBytes(int64(header.length)); err != nil || computeChecksum(content) != header.checksum {
 		return nil, 0, cmp.Or(err, errInvalidFrame)
 	}
-	if content, err = l.decompressor.DecodeAll(content, nil); err != nil {
-		return nil, 0, err
-	}
-	batch, err := changestream.DecodeBatch(content)
-	return batch, offset, err
+	content, err = l.decompressor.DecodeAll(content, nil)
+	return content, offset, err
 }
 
 // wasSynced reports whether a later frame states that the byte at offset was durable.

@@ -20,7 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// frameSummary describes a batch, so that FindPositions reads only a few.
+// frameSummary describes a batch, so that FindState reads only a few.
 type frameSummary struct {
 	offset int64
 	after  order.Position
@@ -42,6 +42,8 @@ type Log struct {
 	validBytes   int64 // the length of the prefix
 	decompressor *zstd.Decoder
 	frames       map[slotmap.PartitionID][]frameSummary
+	// barriers are complete, and ascend. A log of cluster version 2 has none.
+	barriers []*changestream.Barrier
 }
 
 // OpenLog reads and checks the log in directory, which follows base. The error wraps fs.ErrNotExist if there is none.
@@ -87,25 +89,41 @@ func (l *Log) Close() {
 func (l *Log) indexFrames(ctx context.Context, bar *progress.Bar) error {
 	lines := newTimelines(l.base)
 	for offset := int64(0); ctx.Err() == nil; {
-		batch, nextOffset, err := l.readFrame(offset)
+		content, nextOffset, err := l.readFrame(offset)
 		if errors.Is(err, errInvalidFrame) {
 			wasSynced, err := l.wasSynced(offset)
+			l.barriers = lines.completeBarriers()
 			if l.Coverage, l.validBytes = lines.getCoverage(), offset; wasSynced {
 				l.RequireLength(offset + 1)
 			}
 			return err
 		}
 		if err == nil {
-			err = lines.addBatch(batch)
+			err = l.indexFrame(lines, content, offset)
 		}
 		if err != nil {
 			return fmt.Errorf("at byte %d: %w", offset, err)
 		}
-		l.frames[batch.Partition] = append(l.frames[batch.Partition], frameSummary{offset, batch.After, lines[batch.Partition].endTime, mergeRequirements(batch)})
 		bar.AddDone(nextOffset>>10 - offset>>10)
 		offset = nextOffset
 	}
 	return context.Cause(ctx)
+}
+
+func (l *Log) indexFrame(lines *timelines, content []byte, offset int64) error {
+	if changestream.IsBarrier(content) {
+		barrier, err := changestream.DecodeBarrier(content)
+		lines.addBarrier(barrier)
+		return err
+	}
+	batch, err := changestream.DecodeBatch(content)
+	if err == nil {
+		err = lines.addBatch(batch)
+	}
+	if err == nil {
+		l.frames[batch.Partition] = append(l.frames[batch.Partition], frameSummary{offset, batch.After, lines.partitions[batch.Partition].endTime, mergeRequirements(batch)})
+	}
+	return err
 }
 
 func mergeRequirements(batch *changestream.Batch) (merged []changestream.Requirement) {
@@ -132,15 +150,26 @@ func (l *Log) RaiseToRequirements(required cut.Positions) {
 	}
 }
 
-// FindPositions returns the highest positions that include no proposal with an effective time after until, and split no
-// transaction (rule X22). Batches that are appended later do not change the result. It refuses a time outside Coverage.
-func (l *Log) FindPositions(until time.Time) (cut.Positions, error) {
+// FindState returns the positions of the last barrier at or before until, and its time. A log without barriers has a state for
+// until itself. Frames that are appended later do not change the result. It refuses a time outside Coverage.
+func (l *Log) FindState(until time.Time) (_ cut.Positions, stateTime time.Time, _ error) {
 	if l.Coverage.IsEmpty() || until.Before(l.Coverage.Start) || until.After(l.Coverage.End) {
 		if l.Corruption != nil {
-			return nil, l.Corruption
+			return nil, until, l.Corruption
 		}
-		return nil, fmt.Errorf("the backup does not cover %s: it covers %v", until.UTC().Format(time.RFC3339Nano), l.Coverage)
+		return nil, until, fmt.Errorf("the backup does not cover %s: it covers %v", until.UTC().Format(time.RFC3339Nano), l.Coverage)
 	}
+	if len(l.barriers) > 0 {
+		barrier, err := l.findBarrier(until)
+		return barrier.Positions, barrier.Time, err
+	}
+	positions, err := l.findDatedPositions(until)
+	return positions, until, err
+}
+
+// findDatedPositions returns the highest positions that include no proposal with an effective time after until, and split no
+// transaction (rule X22).
+func (l *Log) findDatedPositions(until time.Time) (cut.Positions, error) {
 	limit, positions := order.Timestamp(until.UnixNano()), cut.Positions{}
 	for id, frames := range l.frames {
 		frame := frames[slices.IndexFunc(frames, func(frame frameSummary) bool { return frame.endTime > limit })]
@@ -155,7 +184,7 @@ func (l *Log) FindPositions(until time.Time) (cut.Positions, error) {
 
 // findPrefixEnd returns the position before the first proposal of a frame that isExcluded, or else the end of that frame.
 func (l *Log) findPrefixEnd(frame frameSummary, isExcluded func(changestream.Proposal) bool) (order.Position, error) {
-	batch, _, err := l.readFrame(frame.offset)
+	batch, err := l.readBatch(frame.offset)
 	if err != nil {
 		return order.Position{}, err
 	}

@@ -132,12 +132,12 @@ func TestPositionsSplitNoTransactionAndNeedCoverage(t *testing.T) {
 		if until >= 20 {
 			expected = both
 		}
-		if actual, err := log.FindPositions(getTime(until)); err != nil || !maps.Equal(actual, expected) {
+		if actual, _, err := log.FindState(getTime(until)); err != nil || !maps.Equal(actual, expected) {
 			t.Errorf("the positions at %d ms are %v, %v; expected %v", until, actual, err, expected)
 		}
 	}
 	for _, until := range []int{-1, 30} {
-		_, err := log.FindPositions(getTime(until))
+		_, _, err := log.FindState(getTime(until))
 		testutil.RequireError(t, err, "it covers 2001-09-09T01:46:40.000Z to 2001-09-09T01:46:40.029Z")
 	}
 }
@@ -199,7 +199,7 @@ func TestReplayEqualsABackupAtEachTime(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	log := openLog(t, path, base)
 	for second := 0; second < secondCount; second += 7 {
-		positions, err := log.FindPositions(getTime(second * 1000))
+		positions, _, err := log.FindState(getTime(second * 1000))
 		testutil.RequireNoError(t, err)
 		spillFile, err := os.CreateTemp(filepath.Dir(path), "")
 		testutil.RequireNoError(t, err)

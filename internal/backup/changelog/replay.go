@@ -96,7 +96,7 @@ func (l *Log) PrepareReplay(ctx context.Context, positions cut.Positions, ranges
 }
 
 func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
-	batch, _, err := r.log.readFrame(frame.offset)
+	batch, err := r.log.readBatch(frame.offset)
 	if err != nil {
 		return err
 	}

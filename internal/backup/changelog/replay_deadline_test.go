@@ -21,7 +21,7 @@ func TestReplayKeepsMaximumDeadlineAfterAcceptedStepAhead(t *testing.T) {
 	path, err := writeLog(t, base, 0, batch)
 	testutil.RequireNoError(t, err)
 	log := openLog(t, path, base)
-	positions, err := log.FindPositions(getTime(500))
+	positions, _, err := log.FindState(getTime(500))
 	testutil.RequireNoError(t, err)
 	spillFile, err := os.CreateTemp(t.TempDir(), "")
 	testutil.RequireNoError(t, err)

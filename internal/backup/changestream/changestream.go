@@ -90,7 +90,7 @@ func (b *Batch) serializeFields(c *codec.Coder) {
 // DecodeBatch returns a batch whose rows refer to encoded.
 func DecodeBatch(encoded []byte) (*Batch, error) {
 	if len(encoded) > 0 && encoded[0] != firstVersion && encoded[0] != tailVersion {
-		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads versions %d to %d", diskfile.ErrVersion, encoded[0], firstVersion, tailVersion)
+		return nil, fmt.Errorf("%w: the changes have version %d; this binary reads versions %d to %d", diskfile.ErrVersion, encoded[0], firstVersion, barrierVersion)
 	}
 	b, decoder := new(Batch), codec.NewDecoder(encoded)
 	b.serializeFields(decoder)

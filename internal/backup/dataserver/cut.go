@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/execution/transaction"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -30,11 +32,12 @@ import (
 const (
 	methodFindPosition   rpc.Method = "find-position"
 	methodPinSnapshot    rpc.Method = "pin-snapshot"
+	methodPinBarrier     rpc.Method = "pin-barrier-snapshot"
 	methodUpdateCutLease rpc.Method = "update-cut-lease"
 )
 
-// CreateCut implements admin.DataServer. It repeats a cut for which a replica has released replies early, but only once,
-// because that happens to every cut while a partition executes late.
+// CreateCut implements admin.DataServer. It replaces a cut for which a replica has released replies early by one at a barrier.
+// Cluster version 2 repeats it only once, because that happens to every cut while a partition executes late.
 func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
@@ -43,6 +46,10 @@ func (s *Server) CreateCut(ctx context.Context, _ struct{}) (admin.PinnedCut, er
 		return first, err
 	}
 	s.Logger.Info("choosing another cut for a backup or an export", "cause", "a replica released its replies before every partition had its snapshot")
+	if s.Views.ClusterVersion.Get() >= formats.Cluster3 {
+		go s.broadcastLease(ctx, admin.CutLease{ID: first.ID, IsReleased: true})
+		return s.pinBarrierCut(ctx)
+	}
 	second, _, err := s.pinConsistentCut(ctx)
 	if err != nil {
 		s.Logger.Warn("keeping a cut that may order unrelated writes by their partitions' clocks", "error", err)
@@ -94,29 +101,48 @@ func (s *Server) pinCut(ctx context.Context, cutID admin.CutID, partners *[]cut.
 	if len(relays) > 0 {
 		lead *= 2
 	}
-	positions, err := choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
-		return rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
-	})
+	positions, err := s.chooseFuturePositions(ctx, ids, lead)
 	if err != nil {
 		return pinned, nil, err
 	}
 	neededRelays := make(chan relayTable, 1)
 	go func() { neededRelays <- s.findRelays(ctx, ids) }()
-	positions, now := cut.AlignPartners(positions, *partners), s.Monitor.ReadInterval()
-	snapshots, err := mapPartitions(ids, func(id placement.PartitionID) (cut.Snapshot, error) {
-		return s.pinAtReplicas(ctx, relays, admin.CutSnapshot{ID: cutID, Partition: id, Position: positions[id]})
+	pinned, err = s.pinPositions(cut.AlignPartners(positions, *partners), lead, isRetired, partners, func(request admin.CutSnapshot) (cut.Snapshot, error) {
+		request.ID = cutID
+		return s.pinAtReplicas(ctx, relays, methodPinSnapshot, request)
 	})
-	if err != nil {
+	if pinned.ID = cutID; err != nil && !errors.Is(err, cut.ErrInconsistent) {
 		return pinned, nil, err
 	}
-	pinned.ID, *partners = cutID, append(*partners, cut.ListSplitPartners(snapshots)...)
+	return pinned, <-neededRelays, err
+}
+
+// pinPositions returns the cut, without its ID, of the snapshots that pin creates. The partitions reach positions after lead.
+func (s *Server) pinPositions(positions cut.Positions, lead time.Duration, isRetired func(placement.PartitionID) bool, partners *[]cut.Partners,
+	pin func(admin.CutSnapshot) (cut.Snapshot, error),
+) (pinned admin.PinnedCut, _ error) {
+	now := s.Monitor.ReadInterval()
+	snapshots, err := mapPartitions(slices.Sorted(maps.Keys(positions)), func(id placement.PartitionID) (cut.Snapshot, error) {
+		return pin(admin.CutSnapshot{Partition: id, Position: positions[id]})
+	})
+	if err != nil {
+		return pinned, err
+	}
+	*partners = append(*partners, cut.ListSplitPartners(snapshots)...)
 	if pinned.Cut, err = cut.CheckSnapshots(snapshots, isRetired); now.Earliest != 0 {
 		pinned.Time = time.Unix(0, int64(now.Earliest.Add(now.UnixOffset+lead))).UTC()
 	}
 	for _, snapshot := range snapshots {
 		pinned.KeyCount += snapshot.KeyCount
 	}
-	return pinned, <-neededRelays, err
+	return pinned, err
+}
+
+// chooseFuturePositions is choosePositions at any replicas.
+func (s *Server) chooseFuturePositions(ctx context.Context, ids []placement.PartitionID, lead time.Duration) (cut.Positions, error) {
+	return choosePositions(ids, lead, func(id placement.PartitionID) (order.Position, error) {
+		return rpc.CallPartition[order.Position](ctx, s.Calls, id, methodFindPosition, id)
+	})
 }
 
 // choosePositions returns positions above every acknowledged write, which the partitions' clocks reach after about lead.
@@ -147,7 +173,7 @@ func (s *Server) findPosition(ctx context.Context, id placement.PartitionID) (or
 
 // pinAtReplicas sends request to every replica, so that the cut survives the loss of any, and returns the first snapshot.
 // The other calls continue until the deadline of ctx.
-func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, request admin.CutSnapshot) (cut.Snapshot, error) {
+func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, method rpc.Method, request admin.CutSnapshot) (cut.Snapshot, error) {
 	targets := s.Views.ListReplicaNodes(request.Partition)
 	routes := relays.listRoutes(targets)
 	for _, target := range targets {
@@ -159,7 +185,7 @@ func (s *Server) pinAtReplicas(ctx context.Context, relays relayTable, request a
 		go func() {
 			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 			defer cancel()
-			snapshot, err := callOverRoute[cut.Snapshot](ctx, s, selected, methodRelayPin, methodPinSnapshot, request)
+			snapshot, err := callOverRoute[cut.Snapshot](ctx, s, selected, methodRelayPin, method, request)
 			outcomes <- rpc.Outcome[cut.Snapshot]{Result: snapshot, Err: err}
 		}()
 	}
@@ -180,13 +206,17 @@ func (s *Server) pinSnapshot(ctx context.Context, request admin.CutSnapshot) (cu
 	return s.pinLocalSnapshot(ctx, request, true)
 }
 
+func (s *Server) pinBarrierSnapshot(ctx context.Context, request admin.CutSnapshot) (cut.Snapshot, error) {
+	return s.pinLocalSnapshot(ctx, request, false)
+}
+
 func (s *Server) pinLocalSnapshot(ctx context.Context, request admin.CutSnapshot, shouldHoldReplies bool) (snapshot cut.Snapshot, err error) {
 	local := s.Views.GetPartitions()[request.Partition]
 	if local == nil || local.GetStatus().IsHalted {
 		return snapshot, view.ErrNotServing
 	}
 	if shouldHoldReplies {
-		if err := local.HoldReplies(ctx, partition.PinID(request.ID), request.Position.Timestamp); err != nil {
+		if err := local.HoldReplies(ctx, partition.PinID(request.ID), request.Position); err != nil {
 			return snapshot, err
 		}
 	}

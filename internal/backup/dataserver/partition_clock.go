@@ -17,6 +17,8 @@ import (
 
 const methodReadUnixTime rpc.Method = "read-unix-time"
 
+var errUnknownTime = errors.New("the node cannot tell the time")
+
 // ReadPartitionClocks implements admin.DataServer.
 func (s *Server) ReadPartitionClocks(ctx context.Context, ids []placement.PartitionID) (admin.PartitionClocks, error) {
 	if s.Views.ClusterVersion.Get() < 2 { // A simulated node of release 0.4.0 lacks this route, like a real one.
@@ -24,12 +26,19 @@ func (s *Server) ReadPartitionClocks(ctx context.Context, ids []placement.Partit
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
-	startTime := time.Now()
+	return s.readClockBounds(ids, time.Now(), func(target config.NodeID) (admin.ClockBounds, error) {
+		unixTime, err := rpc.CallNode[time.Time](ctx, s.Calls, target, methodReadUnixTime, struct{}{})
+		return admin.ClockBounds{Earliest: unixTime, Latest: unixTime}, err
+	})
+}
+
+// readClockBounds calls readClock for a replica of each of ids, and converts the results to the instant startTime.
+func (s *Server) readClockBounds(ids []placement.PartitionID, startTime time.Time, readClock func(config.NodeID) (admin.ClockBounds, error)) (admin.PartitionClocks, error) {
 	return mapPartitions(slices.Compact(slices.Sorted(slices.Values(ids))), func(id placement.PartitionID) (admin.ClockBounds, error) {
 		return rpc.TryReplicas(s.Calls, id, func(target config.NodeID) (admin.ClockBounds, error) {
 			requestDelay := time.Since(startTime)
-			unixTime, err := rpc.CallNode[time.Time](ctx, s.Calls, target, methodReadUnixTime, struct{}{})
-			return admin.ClockBounds{Earliest: unixTime.Add(-time.Since(startTime)), Latest: unixTime.Add(-requestDelay)}, err
+			bounds, err := readClock(target)
+			return admin.ClockBounds{Earliest: bounds.Earliest.Add(-time.Since(startTime)), Latest: bounds.Latest.Add(-requestDelay)}, err
 		})
 	})
 }
@@ -37,7 +46,7 @@ func (s *Server) ReadPartitionClocks(ctx context.Context, ids []placement.Partit
 func (s *Server) readUnixTime(context.Context, struct{}) (time.Time, error) {
 	_, unixTime, _ := s.Monitor.ReadProtocolAndUnixTime()
 	if unixTime == 0 {
-		return time.Time{}, errors.New("the node cannot tell the time")
+		return time.Time{}, errUnknownTime
 	}
 	return time.Unix(0, int64(unixTime)).UTC(), nil
 }

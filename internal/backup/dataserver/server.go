@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -51,6 +52,8 @@ type Server struct {
 	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
 	writePacers sync.Map
 	listings    listingQueue
+	// barrierRelays has the nodes that the last barrier could reach only through others.
+	barrierRelays atomic.Pointer[relayTable]
 }
 
 // New returns the Server of a node, and registers its call methods.
@@ -67,6 +70,11 @@ func (s *Server) registerMethods() {
 	rpc.AddMethod(s.Calls, methodFindSplits, s.findSplits)
 	rpc.AddMethod(s.Calls, methodFindPosition, s.findPosition)
 	rpc.AddMethod(s.Calls, methodPinSnapshot, s.pinSnapshot)
+	rpc.AddMethod(s.Calls, methodPinBarrier, s.pinBarrierSnapshot)
+	rpc.AddMethod(s.Calls, methodPassBarrier, s.passLocalBarrier)
+	rpc.AddMethod(s.Calls, methodWaitForFrontier, s.waitForFrontier)
+	rpc.AddMethod(s.Calls, methodReadInterval, s.readInterval)
+	addRelayMethod[barrierCall, barrierResult](s.Calls, methodRelayBarrier, methodPassBarrier)
 	rpc.AddMethod(s.Calls, methodStartListing, s.startListing)
 	rpc.AddMethod(s.Calls, methodPinListing, s.pinListing)
 	rpc.AddMethod(s.Calls, methodListPinnedKeys, s.listPinnedKeys)

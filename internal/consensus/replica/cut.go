@@ -14,11 +14,11 @@ func (r *Replica) GetEpochOwnership(number order.Epoch) *slotmap.Ownership {
 	return nil
 }
 
-// GetExecutedTimestamp returns the highest timestamp of a write that has executed since ResetExecutedTimestamp (rule X24).
-func (r *Replica) GetExecutedTimestamp() order.Timestamp { return r.progress.executedTimestamp }
+// GetExecutedPosition returns the highest position of a write that has executed (rules X24 and X26).
+func (r *Replica) GetExecutedPosition() order.Position { return r.progress.executedPosition }
 
-// ResetExecutedTimestamp sets the result of GetExecutedTimestamp to zero.
-func (r *Replica) ResetExecutedTimestamp() { r.progress.executedTimestamp = 0 }
+// GetFrontier returns the position at or below which every proposal is held or aborted.
+func (r *Replica) GetFrontier() order.Position { return r.positions.frontier }
 
 // GetClientSite returns the site whose stream has the proposal with timestamp. The result is below knowledge.MaxSites for any timestamp.
 func GetClientSite(timestamp order.Timestamp) knowledge.Site {

@@ -79,7 +79,9 @@ func (r *Replica) countExecution(p *proposal) {
 	if p.schedule.HasConflict() {
 		conflictCount = 1
 	}
-	r.progress.executedTimestamp = max(r.progress.executedTimestamp, p.timestamp)
+	if position := p.getPosition(); r.progress.executedPosition.IsBefore(position) {
+		r.progress.executedPosition = position
+	}
 	r.counters.Executions++
 	r.counters.ConflictExecutions += conflictCount
 	if p.request == nil || !p.request.IsBackground {

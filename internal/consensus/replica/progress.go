@@ -24,8 +24,8 @@ type progressMonitor struct {
 	currentAt   time.Duration // when the state last followed the cluster's
 	// completeTime is the CheckpointSummary.CompleteTime of the stable position.
 	completeTime order.Timestamp
-	// executedTimestamp is the highest of an executed write since ResetExecutedTimestamp.
-	executedTimestamp order.Timestamp
+	// executedPosition is the highest of an executed write.
+	executedPosition order.Position
 	// ageProbes are the incomplete ones, oldest first.
 	ageProbes     []*ageProbe
 	nextProbeTime time.Duration

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -60,6 +59,6 @@ func TestBackupCutHasAPrefixOfUnrelatedWritesDuringAFreeze(t *testing.T) {
 
 func TestBackupCutHasAPrefixOfUnrelatedWritesDuringTwoFreezes(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkCutDuringPauses(2, true) })
+		testutil.RequireNoError(t, p.checkCutDuringPauses(2, true))
 	})
 }

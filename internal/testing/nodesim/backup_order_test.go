@@ -58,6 +58,14 @@ func TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) 
 	}
 }
 
+// No barrier replaces a cut whose replies are released early.
+func TestBackupCutOfClusterVersion2HasAPrefixAlthoughClocksDiffer(t *testing.T) {
+	runWithDatedChanges(t, 2, func(t *testing.T, p procedure) {
+		p.restartSecondPartition(1500 * time.Millisecond)
+		testutil.RequireNoError(t, p.checkCutsHavePrefixes(readNewCut, p.Sites[0][0], p.Sites[0][0]))
+	})
+}
+
 // setFirstSiteLinkCut cuts or restores the link between site 0 and site.
 func (p procedure) setFirstSiteLinkCut(site int, isCut bool) {
 	p.ChangeLinks(func(from, to int) bool { return min(from, to) == 0 && max(from, to) == site }, func(link *simnet.Condition) { link.IsCut = isCut })

@@ -57,6 +57,12 @@ func TestFollowerCoversWriteWhileClocksOfAnotherPartitionAreAhead(t *testing.T) 
 	})
 }
 
+func TestFollowerOfDatedChangesCoversWriteWhileClocksOfAnotherPartitionAreAhead(t *testing.T) {
+	runWithDatedChanges(t, 2, func(t *testing.T, p procedure) {
+		testutil.RequireNoError(t, p.checkFollowerCoversWrite(2*time.Hour))
+	})
+}
+
 // No node compares the clocks of the partitions under cluster version 1.
 func TestFollowerThatCoversNoTimeFails(t *testing.T) {
 	runProcedure(t, 3, 2, func(_ *testing.T, p procedure) {

@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"context"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/backup/changelog"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/testing/mixedload"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -24,6 +26,8 @@ import (
 const (
 	// datingMargin bounds the error of the time that a node gives a write.
 	datingMargin = 50 * time.Millisecond
+	// maxBarrierAge bounds the time from the instant of a barrier until a node learns that every partition has passed it.
+	maxBarrierAge = time.Second
 	// inputLogDelay bounds the time from the execution of a transaction to the sync of its inputs (rule X25).
 	inputLogDelay = 100 * time.Millisecond
 	noEndTime     = time.Duration(math.MaxInt64)
@@ -126,9 +130,17 @@ func (r *mixedRun) startFollower(random *rand.Rand) (stopFollower func() restore
 		}
 		covered := manifest.Coverage
 		until := covered.Start.Add(time.Duration(random.Int64N(int64(covered.End.Sub(covered.Start)) + 1)))
-		untilTime := r.load.ConvertTime(until)
+		log, err := changelog.OpenLog(r.t.Context(), directory, *manifest.Cut, io.Discard)
+		testutil.RequireNoError(r.t, err)
+		defer log.Close()
+		_, barrierTime, err := log.FindState(until)
+		testutil.RequireNoError(r.t, err)
+		untilTime, completeTime := r.load.ConvertTime(until), r.load.ConvertTime(barrierTime)-maxBarrierAge
+		if barrierTime.Equal(covered.Start) {
+			completeTime = r.load.ConvertTime(manifest.StartTime)
+		}
 		return restoreCase{"the restore to " + untilTime.String(), directory, &until, mixedload.RestorePromise{
-			GetCompleteTime: func(string) time.Duration { return untilTime - datingMargin }, EndTime: untilTime + datingMargin,
+			GetCompleteTime: func(string) time.Duration { return completeTime }, EndTime: untilTime + datingMargin, IsPrefix: true,
 		}}
 	}
 }

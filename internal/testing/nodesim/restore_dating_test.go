@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -29,43 +28,38 @@ func (p procedure) checkRestoreLacksLaterWrite(source *Machine, beforeWrite func
 	return nil
 }
 
-// The follower takes the skew of one node for the lead of partition 0, and subtracts it from correct times.
+// The wall clock of the followed node differs from the other clocks of its partition.
 func TestRestoreDatesWriteAlthoughFollowedNodeHasClockSkew(t *testing.T) {
 	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		source := p.Sites[2][0]
 		source.SetClockSkew(400 * time.Millisecond)
 		p.ChangeLinks(func(from, to int) bool { return (from == 2) != (to == 2) }, func(link *simnet.Condition) { link.Delay += 100 * time.Millisecond })
-		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
-		for _, key := range storedKeys {
-			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
-		}
-		knownissue.ExpectFailure(t, func() error { return p.checkRestoreLacksLaterWrite(source, func() {}) })
+		p.bootstrapWithStoredKeys(latestVersion)
+		testutil.RequireNoError(t, p.checkRestoreLacksLaterWrite(source, func() {}))
 	})
 }
 
 // The write belongs to the leaderless epoch, and its checkpoint has the configuration of the next one.
 func TestRestoreDatesWriteDuringSchemeChange(t *testing.T) {
-	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
+	runWithLaggingOrigin(t, latestVersion, func(t *testing.T, p procedure) {
 		source := p.Sites[2][0]
 		var schemeChange sync.WaitGroup
 		defer schemeChange.Wait()
-		knownissue.ExpectFailure(t, func() error {
-			return p.checkRestoreLacksLaterWrite(source, func() {
-				schemeChange.Go(func() {
-					if err := source.GetAdminClient().SetScheme(t.Context(), "leader"); err != nil {
-						t.Errorf("SetScheme(leader): %v", err)
-					}
-				})
-				time.Sleep(500 * time.Millisecond) // SetScheme takes 1.4 s. Delays of 100 to 1,000 ms show the bug.
+		testutil.RequireNoError(t, p.checkRestoreLacksLaterWrite(source, func() {
+			schemeChange.Go(func() {
+				if err := source.GetAdminClient().SetScheme(t.Context(), "leader"); err != nil {
+					t.Errorf("SetScheme(leader): %v", err)
+				}
 			})
-		})
+			time.Sleep(500 * time.Millisecond) // SetScheme takes 1.4 s. Delays of 100 to 1,000 ms show the bug.
+		}))
 	})
 }
 
 // The skew of the origin's wall clock cancels the measured lag of its protocol clock.
 func TestRestoreDatesWriteOfLaggingOriginWithClockSkew(t *testing.T) {
-	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
+	runWithLaggingOrigin(t, latestVersion, func(t *testing.T, p procedure) {
 		p.Sites[0][0].SetClockSkew(-400 * time.Millisecond)
-		knownissue.ExpectFailure(t, func() error { return p.checkRestoreLacksLaterWrite(p.Sites[1][0], func() {}) })
+		testutil.RequireNoError(t, p.checkRestoreLacksLaterWrite(p.Sites[1][0], func() {}))
 	})
 }

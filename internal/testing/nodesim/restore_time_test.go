@@ -10,13 +10,30 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// restoreCountersUntil follows source during sendWrites, restores to the time that it returns, and returns the values of counterKeys.
-func (p procedure) restoreCountersUntil(source *Machine, sendWrites func() (until time.Time)) (counts [2]string) {
+// A following backup dates each change at datedVersion, and logs barriers at latestVersion.
+const datedVersion, latestVersion formats.Cluster = 2, formats.MaxCluster
+
+func runWithDatedChanges(t *testing.T, nodeCount int, body func(*testing.T, procedure)) {
+	runProcedure(t, 3, nodeCount, func(t *testing.T, p procedure) {
+		p.bootstrapWithStoredKeys(datedVersion)
+		body(t, p)
+	})
+}
+
+func (p procedure) bootstrapWithStoredKeys(clusterVersion formats.Cluster) {
+	p.bootstrapWithVersion(clusterVersion)
+	for _, key := range storedKeys {
+		p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
+	}
+}
+
+// followDuring returns the directory of a backup that follows source during sendWrites.
+func (p procedure) followDuring(source *Machine, sendWrites func()) string {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	defer cancel()
 	directory := p.t.TempDir()
@@ -26,11 +43,18 @@ func (p procedure) restoreCountersUntil(source *Machine, sendWrites func() (unti
 		_, err = backup.FollowBackup(ctx, getBackupOptions(source), directory, func(*backup.Manifest) {})
 	})
 	time.Sleep(2 * settlingDuration)
-	until := sendWrites()
+	sendWrites()
 	time.Sleep(2 * settlingDuration)
 	cancel()
 	follower.Wait()
 	testutil.RequireNoError(p.t, err)
+	return directory
+}
+
+// restoreCountersUntil follows source during sendWrites, restores to the time that it returns, and returns the values of counterKeys.
+func (p procedure) restoreCountersUntil(source *Machine, sendWrites func() (until time.Time)) (counts [2]string) {
+	var until time.Time
+	directory := p.followDuring(source, func() { until = sendWrites() })
 	p.restoreIntoEmptiedCluster(directory, &until)
 	p.requireStoredKeys(p.Sites[0][0])
 	for index, key := range counterKeys {
@@ -69,7 +93,7 @@ func (p procedure) delayLinks(isSelected func(from, to int) bool) {
 func TestRestoreToATimeLacksLaterWrite(t *testing.T) {
 	for _, skew := range []time.Duration{0, -time.Hour, time.Hour} {
 		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
-			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+			runWithDatedChanges(t, 1, func(t *testing.T, p procedure) {
 				p.Sites[0][0].SetClockSkew(skew)
 				testutil.RequireNoError(t, p.checkRestoreBetweenWrites(0, datingMargin))
 			})
@@ -84,7 +108,7 @@ func TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric(t *testing.T) {
 		"follower is behind": func(_, to int) bool { return to == 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+			runWithDatedChanges(t, 1, func(t *testing.T, p procedure) {
 				p.delayLinks(isSlowLink)
 				testutil.RequireNoError(t, p.checkRestoreBetweenWrites(1, datingMargin))
 			})
@@ -93,28 +117,18 @@ func TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric(t *testing.T) {
 }
 
 // runWithLaggingOrigin runs body under a scheme without offsets, while the protocol clock of site 0 is 200 ms behind.
-func runWithLaggingOrigin(t *testing.T, body func(*testing.T, procedure)) {
+func runWithLaggingOrigin(t *testing.T, clusterVersion formats.Cluster, body func(*testing.T, procedure)) {
 	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.scenario.Scheme = "leaderless"
-		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
-		for _, key := range storedKeys {
-			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
-		}
+		p.bootstrapWithStoredKeys(clusterVersion)
 		p.delayLinks(func(_, to int) bool { return to == 0 })
 		body(t, p)
 	})
 }
 
 func TestRestoreToATimeLacksLaterWriteOfLaggingOrigin(t *testing.T) {
-	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
+	runWithLaggingOrigin(t, datedVersion, func(t *testing.T, p procedure) {
 		testutil.RequireNoError(t, p.checkRestoreBetweenWrites(1, 200*time.Millisecond))
-	})
-}
-
-// The later write has the lower position, so no prefix has only the earlier one.
-func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
-	runWithLaggingOrigin(t, func(t *testing.T, p procedure) {
-		knownissue.ExpectFailure(t, func() error { return p.checkRestoreBetweenWrites(1, datingMargin) })
 	})
 }
 
@@ -141,7 +155,7 @@ func (p procedure) checkRestoreWithClocksAhead(source *Machine, clockSkew time.D
 func TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) {
 	for sourceIndex, clockSkew := range []time.Duration{2 * time.Second, 2 * time.Hour} {
 		t.Run(fmt.Sprint("skew=", clockSkew), func(t *testing.T) {
-			runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+			runWithDatedChanges(t, 2, func(t *testing.T, p procedure) {
 				testutil.RequireNoError(t, p.checkRestoreWithClocksAhead(p.Sites[0][sourceIndex], clockSkew))
 			})
 		})
