@@ -12,12 +12,22 @@ import (
 // InputNumber counts the entries that the InputLog has had since the replica's start.
 type InputNumber uint64
 
-// inputDependencies has the latest unsynced input that a proposal would follow.
+// dependencyBucketCount is about 20 times the number of keys that depend on the inputs of one sync at 2,000 subtransactions a second.
+const dependencyBucketCount = 2048
+
+// dependencyBucket has the inputs of the keys with one remainder. Its keys are never removed, since a synced input delays nothing.
+type dependencyBucket struct {
+	key   order.KeyHash
+	input InputNumber
+	// evictedInput is the latest input of the keys that key has replaced. It counts for every key of the bucket.
+	evictedInput InputNumber
+}
+
+// inputDependencies has an upper bound of the latest unsynced input that a proposal would follow.
 type inputDependencies struct {
 	// synced <= logged <= retained. A reply waits for awaited.
 	retained, logged, synced, awaited InputNumber
-	byKey                             map[order.KeyHash]InputNumber
-	keys                              []order.KeyHash // of byKey
+	buckets                           *[dependencyBucketCount]dependencyBucket
 	// ofAllKeys is set by the proposals that also conflict with keys which they do not declare.
 	ofAllKeys InputNumber
 }
@@ -26,23 +36,28 @@ func (d *inputDependencies) addProposal(keys []order.KeyHash, isSubtransaction b
 	if order.IsSlotWide(keys) || slices.Contains(keys, order.GlobalKey) {
 		d.ofAllKeys = d.retained
 	}
+	if d.buckets == nil {
+		d.buckets = new([dependencyBucketCount]dependencyBucket)
+	}
 	latest := d.ofAllKeys
 	if isSubtransaction {
 		latest = d.retained
 	}
 	for _, key := range keys {
-		latest = max(latest, d.byKey[key])
+		bucket := &d.buckets[key%dependencyBucketCount]
+		if latest = max(latest, bucket.evictedInput); bucket.key == key {
+			latest = max(latest, bucket.input)
+		}
 	}
-	if latest > max(d.synced, d.ofAllKeys) {
-		if d.byKey == nil {
-			d.byKey = map[order.KeyHash]InputNumber{}
+	if latest <= d.synced {
+		return 0
+	}
+	for _, key := range keys {
+		bucket := &d.buckets[key%dependencyBucketCount]
+		if bucket.key != key {
+			bucket.key, bucket.evictedInput = key, max(bucket.evictedInput, bucket.input)
 		}
-		for _, key := range keys {
-			if d.byKey[key] == 0 {
-				d.keys = append(d.keys, key)
-			}
-			d.byKey[key] = latest
-		}
+		bucket.input = latest
 	}
 	return latest
 }
@@ -68,15 +83,4 @@ func (l *InputLog) NeedsRecord() bool { return l.dependencies.awaited > l.depend
 func (l *InputLog) IsSynced(required InputNumber) bool { return required <= l.dependencies.synced }
 
 // RecordSync follows the sync of the records so far.
-func (l *InputLog) RecordSync() {
-	if d := &l.dependencies; d.synced < d.logged {
-		d.synced = d.logged
-		d.keys = slices.DeleteFunc(d.keys, func(key order.KeyHash) bool {
-			isSynced := d.byKey[key] <= d.synced
-			if isSynced {
-				delete(d.byKey, key)
-			}
-			return isSynced
-		})
-	}
-}
+func (l *InputLog) RecordSync() { l.dependencies.synced = l.dependencies.logged }

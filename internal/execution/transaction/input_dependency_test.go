@@ -32,7 +32,9 @@ func TestRuleX25OnlyProposalsBehindAnUnsyncedSubtransactionRequireItsInput(t *te
 	d.logged = d.retained
 	log.RecordSync()
 	requireInput("a write after both syncs", 0, false, 3)
-	if len(d.byKey)+len(d.keys) > 0 {
-		t.Errorf("byKey is %v and keys is %v after both syncs; expected both empty", d.byKey, d.keys)
-	}
+	requireInput("a subtransaction in the bucket of a synced key", 3, true, 1+dependencyBucketCount)
+	requireInput("a write of that synced key", 0, false, 1)
+	requireInput("a subtransaction that evicts an unsynced key", 4, true, 1)
+	requireInput("a write of the evicted key", 3, false, 1+dependencyBucketCount)
+	requireInput("a write of the key that this write has evicted", 4, false, 1)
 }
