@@ -65,6 +65,9 @@ func (r *Replica) hasKeyBacklog(keys []order.KeyHash, limit time.Duration) bool 
 func (r *Replica) findBackloggedKey(keys []order.KeyHash, limit time.Duration) (key order.KeyHash, isFound bool) {
 	bound := r.transactions.decided
 	bound.Timestamp = min(bound.Timestamp, r.now.Timestamp).Add(-limit)
+	if stable := r.positions.stable; stable.Epoch >= bound.Epoch && stable.Timestamp >= bound.Timestamp && r.transactions.suspension.IsEmpty() {
+		return 0, false // Every queue starts above the stable position.
+	}
 	for _, key := range keys {
 		if queue := r.scheduler.GetQueue(key); len(queue) > 0 && queue[0].Position.Epoch <= bound.Epoch && queue[0].Position.Timestamp < bound.Timestamp {
 			return key, true
