@@ -134,15 +134,20 @@ func SplitByOwner(groups []SlotKeys, table slotmap.Table) (parts []Operation) {
 // ConvertToPieces makes each result of SplitByOwner a piece of transaction. id must be random.
 // allowsVerdicts needs cluster version 3.
 func ConvertToPieces(parts []Operation, transaction *Operation, id uint64, allowsVerdicts bool) {
-	header, shared := pieceHeader{transactionID: id, usesVerdicts: allowsVerdicts && transaction.Kind == KindWrite && isSeparablePayload(transaction.Payload)}, &Participation{TransactionID: id}
+	headers, shared := make([]pieceHeader, len(parts)), &Participation{TransactionID: id, Partitions: make([]slotmap.PartitionID, len(parts))}
 	for index := range parts {
-		part := &parts[index]
-		shared.Partitions = append(shared.Partitions, part.Partition)
-		header.index, header.slots = uint16(index), header.slots[:0]
-		for slot := range part.Claims.IterateSlots() {
+		header := &headers[index]
+		header.transactionID, header.index, shared.Partitions[index] = id, uint16(index), parts[index].Partition
+		for slot := range parts[index].Claims.IterateSlots() {
 			header.slots = append(header.slots, slot.First)
 		}
-		part.Kind, part.Participation, part.Payload = transaction.Kind, shared, encodePiece(header, transaction.Payload)
+	}
+	if allowsVerdicts && transaction.Kind == KindWrite {
+		addSubtransactions(headers, transaction.Payload)
+	}
+	for index := range parts {
+		part := &parts[index]
+		part.Kind, part.Participation, part.Payload = transaction.Kind, shared, encodePiece(headers[index], transaction.Payload)
 		part.ReturnsValues, part.HasScript, part.CostClass = transaction.ReturnsValues, transaction.HasScript, transaction.CostClass
 	}
 }

@@ -10,12 +10,15 @@ import (
 )
 
 // A piece is one partition's proposal for a transaction across partitions. Its payload is a pieceHeader, followed by
-// the payload of the whole transaction.
+// the payload of the whole transaction, unless TrimPiece has removed that.
 
 const piecePayloadVersion = 13
 
-// pieceFlagUsesVerdicts needs cluster version 3.
-const pieceFlagUsesVerdicts uint8 = 1
+// The flags of a pieceHeader need cluster version 3.
+const (
+	pieceFlagUsesVerdicts uint8 = 1 << iota
+	pieceFlagHasSubtransaction
+)
 
 // pieceHeader identifies a transaction, and one of its participants.
 type pieceHeader struct {
@@ -24,8 +27,10 @@ type pieceHeader struct {
 	index uint16
 	// slots are the transaction's slots in that partition, in ascending order.
 	slots []uint16
-	// usesVerdicts is equal in all pieces of an attempt, and requires a separable transaction.
+	// usesVerdicts is equal in all pieces of an attempt, and requires subtransaction.
 	usesVerdicts bool
+	// subtransaction is nil, or a result of encodeSubtransaction.
+	subtransaction []byte
 }
 
 func (h *pieceHeader) hasSlot(slot uint16) bool {
@@ -36,8 +41,9 @@ func (h *pieceHeader) hasSlot(slot uint16) bool {
 func (h *pieceHeader) isForeignKey(key []byte) bool { return !h.hasSlot(slotmap.GetSlot(key)) }
 
 func serializePieceHeader(c *codec.Coder, h *pieceHeader) {
-	flags := codec.VersionAndFlags(c, "piece", piecePayloadVersion, codec.SelectFlag(h.usesVerdicts, pieceFlagUsesVerdicts))
-	if h.usesVerdicts = flags == pieceFlagUsesVerdicts; flags&^pieceFlagUsesVerdicts != 0 {
+	flags := codec.VersionAndFlags(c, "piece", piecePayloadVersion,
+		codec.SelectFlag(h.usesVerdicts, pieceFlagUsesVerdicts)|codec.SelectFlag(h.subtransaction != nil, pieceFlagHasSubtransaction))
+	if h.usesVerdicts = flags&pieceFlagUsesVerdicts != 0; flags&^(pieceFlagUsesVerdicts|pieceFlagHasSubtransaction) != 0 {
 		c.Fail("piece has the unknown flags %#x", flags)
 	}
 	codec.Fixed(c, &h.transactionID)
@@ -48,12 +54,15 @@ func serializePieceHeader(c *codec.Coder, h *pieceHeader) {
 	for index := range h.slots {
 		codec.Unsigned(c, &h.slots[index])
 	}
+	if flags&pieceFlagHasSubtransaction != 0 {
+		codec.Bytes(c, &h.subtransaction)
+	}
 }
 
 // encodePiece returns the payload of a piece of the transaction whose compiled payload is given.
 func encodePiece(header pieceHeader, payload []byte) []byte {
 	const typicalHeaderBytes = 48
-	encoder := codec.NewEncoder(make([]byte, 0, typicalHeaderBytes+len(payload)))
+	encoder := codec.NewEncoder(make([]byte, 0, typicalHeaderBytes+len(header.subtransaction)+len(payload)))
 	serializePieceHeader(encoder, &header)
 	return append(encoder.GetBytes(), payload...)
 }

@@ -110,7 +110,7 @@ func (d *database) exchangeInputs(pieces []command.Operation) []order.PieceResul
 			position := order.Position{Epoch: order.Epoch(len(d.history) + 1 + index), Timestamp: d.now.Add(24 * time.Hour)}
 			d.feed.StartExecution(position)
 			state.events = d.feed.GetBuffer()
-			result, err := command.ExecutePiece(state, position, pieces[index].Keys, pieces[index].Payload, received, true)
+			result, err := command.ExecutePiece(state, position, pieces[index].Keys, command.TrimPiece(pieces[index].Payload), received, true)
 			d.feed.FinishExecution(position)
 			testutil.RequireNoError(d.t, err)
 			if !bytes.HasPrefix(result.Input, inputs[index]) || len(result.Input) > command.MaxInputBytes+d.tokenHeaderBytes || !result.HasEffect && state.writeCount > 0 {

@@ -61,7 +61,7 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
-	// isPiece is set by restrictToPiece and restrictToSubtransaction. header is valid with it.
+	// isPiece is set by restrictToPiece and decodeSubtransaction. header is valid with it.
 	isPiece        bool
 	header         pieceHeader
 	subtransaction subtransaction
@@ -184,8 +184,20 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	}
 	encodedTimeBounds, isPiece := payload[:decoder.GetOffset()], codec.HasVersion(decoder.GetBytes(), piecePayloadVersion)
 	if isPiece {
-		serializePieceHeader(decoder, &p.header)
+		if serializePieceHeader(decoder, &p.header); p.header.usesVerdicts {
+			return p.decodeSubtransaction(encodedTimeBounds, needsInstructions)
+		}
 	}
+	p.decodeProgram(decoder, needsInstructions)
+	err := decoder.Finish()
+	if isPiece && err == nil {
+		p.restrictToPiece(&p.header)
+	}
+	return err
+}
+
+// decodeProgram decodes a compiled payload, which is the rest of the input.
+func (p *program) decodeProgram(decoder *codec.Coder, needsInstructions bool) {
 	p.detectKeyTable(decoder.GetBytes())
 	if p.serializeKeys(decoder); needsInstructions || !p.hasTable {
 		p.serializeInstructions(decoder)
@@ -197,18 +209,6 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
 		}
 	}
-	if p.header.usesVerdicts && !p.isSeparable() {
-		decoder.Fail("piece exchanges verdicts, but its transaction is not separable")
-	}
-	err := decoder.Finish()
-	switch {
-	case !isPiece || err != nil:
-	case p.header.usesVerdicts:
-		p.restrictToSubtransaction(&p.header, encodedTimeBounds)
-	default:
-		p.restrictToPiece(&p.header)
-	}
-	return err
 }
 
 // encodePayload returns the payload in one allocation.

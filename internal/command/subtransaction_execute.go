@@ -98,7 +98,7 @@ func (x *executor) evaluateOwnKeys() (own verdict.Verdict, result participantRes
 	if x.program.tokenKey != nil {
 		switch stored, isStored := x.findStoredToken(); {
 		case !isStored:
-		case stored.IsScoped() || stored.IsPartialAbort(): // Whether it applies depends on all keys.
+		case stored.IsScoped() || stored.IsPartialAbort() || stored.HasReply() && !stored.HasDigest: // Only the whole program can be compared with it.
 			own.Outcome = verdict.NeedsRows
 			return own, result
 		default:
@@ -151,18 +151,18 @@ func (x *executor) evaluateOwnInstructions() (verdict.Outcome, participantResult
 	p, s := x.program, &x.program.subtransaction
 	for index := range p.instructions {
 		if check := &p.instructions[index]; check.Opcode == registry.OpcodeCheck && !x.loadOnlyEntry(check).MeetsConditions(check) {
-			wholeIndex := s.instructionIndexes[index]
+			wholeIndex := int(s.instructionIndexes[index])
 			return verdict.Fails, participantResult{failureRank: uint32(1 + wholeIndex), failure: registry.EncodeError(newCheckError(wholeIndex, check))}
 		}
 	}
 	result := participantResult{replies: x.subtransactionReplies[:0]}
 	x.copiedBytes = 0
 	for index := range p.instructions {
-		wholeIndex := s.instructionIndexes[index]
+		wholeIndex := int(s.instructionIndexes[index])
 		x.reply.ClearBuffer()
 		if x.runInstruction(&p.instructions[index]); s.hasCheck && x.reply.FirstError != nil {
 			failure := registry.EncodeError(newAbortError(wholeIndex, x.reply.FirstError))
-			return verdict.Fails, participantResult{failureRank: uint32(1 + s.instructionCount + wholeIndex), failure: failure}
+			return verdict.Fails, participantResult{failureRank: uint32(1+wholeIndex) + s.instructionCount, failure: failure}
 		}
 		if string(x.reply.Buffer) != resp.OK {
 			result.replies = appendInstructionReply(result.replies, wholeIndex, x.reply.Buffer)
@@ -220,7 +220,7 @@ func (x *executor) assembleReply(inputs [][]byte, ownResult *participantResult, 
 		results = append(results, decoded)
 	}
 	x.reply.ClearBuffer()
-	mergeResults(&x.reply, results, p.subtransaction.instructionCount)
+	mergeResults(&x.reply, results, int(p.subtransaction.instructionCount))
 	if p.tokenKey != nil && outcome != verdict.HasToken {
 		if previous, _ := x.findStoredToken(); outcome == verdict.Passes {
 			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: true, Reply: x.reply.Buffer}, &previous)

@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -183,6 +184,48 @@ func TestAssemblerStoresItsTokenOnlyWithAllResults(t *testing.T) {
 	if !slices.Equal(names, []string{"a"}) {
 		t.Errorf("the partner's input names the keys %q, expected only a", names)
 	}
+}
+
+func TestTrimmedPieceHasOnlyItsOwnInstructions(t *testing.T) {
+	pieces := newVerdictDatabase(t).buildPieces(compileLine(t, "MULTI TOKEN a secret; SET b first; SET a second"))
+	for index, expected := range [][]string{{"first"}, {"secret", "second"}} {
+		trimmed := command.TrimPiece(pieces[index].Payload)
+		for _, word := range []string{"first", "secret", "second"} {
+			if isPresent := bytes.Contains(trimmed, []byte(word)); isPresent != slices.Contains(expected, word) {
+				t.Errorf("piece %d is %q, expected only the words %q", index, trimmed, expected)
+			}
+		}
+	}
+}
+
+func TestTokenOfASubtransactionIdentifiesTheWholeTransaction(t *testing.T) {
+	const line, expected = "MULTI TOKEN b t; INCRBY a 7; INCR b", " => *3 +OK :7 :1"
+	for _, allowsVerdictsFirst := range []bool{false, true} {
+		d := newVerdictDatabase(t)
+		d.allowsVerdicts = allowsVerdictsFirst
+		d.runScript(line + expected)
+		d.allowsVerdicts = !allowsVerdictsFirst
+		d.runScript(line + expected)
+		d.allowsVerdicts = true
+		d.runScript("MULTI TOKEN b t; INCRBY a 8; INCR b => -ERR this token was already used for a different command")
+	}
+}
+
+func TestTokenWithoutADigestNeedsRows(t *testing.T) {
+	const line = "MULTI TOKEN b t; INCRBY a 7; INCR b"
+	d, operation := newVerdictDatabase(t), compileLine(t, line)
+	_, _, err := command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, operation.Keys, operation.Payload, false) // It has no time bounds.
+	testutil.RequireNoError(t, err)
+	d.runScript(line + " => *3 +OK :7 :1\nGET a => 7")
+}
+
+func TestCounterThatRepeatsAnOwnWordKeepsItsRefund(t *testing.T) {
+	d := newVerdictDatabase(t)
+	d.runScript(`
+		MULTI INCR {a}free; SET a {a}free PX 10; SET b first; SET b second; ONEXPIRE a {a}free 1
+		advance 1s
+		MULTI CHECK a ABSENT; INCR {b}count => *2 +OK :1
+		GET {a}free => 2`)
 }
 
 func TestExecutionStopsAtAWrongVerdict(t *testing.T) {

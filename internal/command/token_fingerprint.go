@@ -22,11 +22,14 @@ func (p *program) computeTokenFingerprint(r *rowformat.TokenRecord) uint64 {
 	if p.tokenFingerprint != 0 && createdAt == p.timeBounds.latest && !p.isSingle(registry.OpcodeWriteRows) {
 		return p.tokenFingerprint
 	}
-	return p.digestInstructions(p.getIdentifyingBytes(), createdAt)
+	if p.subtransaction.isRestricted {
+		return p.dateDigest([sha256.Size]byte(p.subtransaction.digest), createdAt)
+	}
+	return p.dateDigest(sha256.Sum256(p.getIdentifyingBytes()), createdAt)
 }
 
-func (p *program) digestInstructions(identifyingBytes []byte, createdAt order.Milliseconds) uint64 {
-	digest := sha256.Sum256(identifyingBytes)
+// dateDigest returns the fingerprint of a token that is created at createdAt. digest is that of the identifying bytes.
+func (p *program) dateDigest(digest [sha256.Size]byte, createdAt order.Milliseconds) uint64 {
 	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(createdAt))
 	digest = sha256.Sum256(append(input, codec.SelectFlag[uint8](p.isTransaction, 1)))
 	return binary.BigEndian.Uint64(digest[:])
@@ -44,7 +47,7 @@ func precomputeTokenFingerprint(payload []byte, createdAt order.Milliseconds) ui
 	var decoded program
 	decoded.detectKeyTable(payload)
 	decoded.serializeHeader(codec.NewDecoder(payload))
-	return decoded.digestInstructions(decoded.instructionBytes, createdAt)
+	return decoded.dateDigest(sha256.Sum256(decoded.instructionBytes), createdAt)
 }
 
 // HasTokenFlag reports whether a compiled payload has a token. It is false for a piece, and for a payload with time bounds.

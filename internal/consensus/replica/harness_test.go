@@ -27,6 +27,8 @@ type logMachine struct {
 	PieceMachine  // nil, since these tests have no transactions
 }
 
+func (*logMachine) TrimPiece(payload []byte) []byte { return payload }
+
 func (*logMachine) UsesVerdicts([]byte) bool { return false }
 
 func (*logMachine) ScanExchangeRows(_, _ []byte, _ func(key, value []byte) bool) {}

@@ -64,6 +64,8 @@ func (r *Replica) assignPiece(q *request, e *epoch) bool {
 	p := q.attempt
 	if agreed.NeedsRows {
 		r.executor.machine.RequireRows(p.payload)
+	} else if len(q.Payload) <= maxUnsplitBytes { // The proposal of a longer one refers to the transfer of all of it.
+		p.payload = r.executor.machine.TrimPiece(p.payload)
 	}
 	p.isPiece, p.payload, p.keys = true, agreed.WrapCommand(p.payload), normalizeKeys(append(slices.Clip(p.keys), agreed.Attempt))
 	return true

@@ -27,12 +27,14 @@ type PieceMachine interface {
 	// on a key and has not executed. No row changes.
 	ForecastVerdicts(pending []verdict.Pending)
 
-	// These three depend only on a piece's payload with time bounds, and may be called while a batch runs.
+	// These four depend only on a piece's payload with time bounds, and may be called while a batch runs.
 
 	// UsesVerdicts reports whether the inputs of the piece are those of package verdict.
 	UsesVerdicts(payload []byte) bool
 	// RequireRows modifies payload so that UsesVerdicts is false.
 	RequireRows(payload []byte)
+	// TrimPiece returns a prefix of payload that has the same results. RequireRows cannot follow it.
+	TrimPiece(payload []byte) []byte
 	// FindTokenKey returns the only declared key that AssembleReply accesses.
 	FindTokenKey(payload []byte) (key order.KeyHash, hasToken bool)
 

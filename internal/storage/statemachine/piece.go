@@ -49,6 +49,9 @@ func (*Machine) UsesVerdicts(payload []byte) bool { return command.UsesVerdicts(
 // RequireRows is command.RequireRows.
 func (*Machine) RequireRows(payload []byte) { command.RequireRows(payload) }
 
+// TrimPiece is command.TrimPiece.
+func (*Machine) TrimPiece(payload []byte) []byte { return command.TrimPiece(payload) }
+
 // FindTokenKey is command.FindTokenKey.
 func (*Machine) FindTokenKey(payload []byte) (key order.KeyHash, hasToken bool) {
 	return command.FindTokenKey(payload)

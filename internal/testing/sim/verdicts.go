@@ -28,6 +28,9 @@ func (m *machine) RequireRows(payload []byte) {
 	payload[verdictFlagIndex] &^= verdictFlag
 }
 
+// TrimPiece implements replica.PieceMachine.
+func (*machine) TrimPiece(payload []byte) []byte { return payload }
+
 // FindTokenKey implements replica.PieceMachine.
 func (m *machine) FindTokenKey(payload []byte) (key Key, hasToken bool) {
 	operation := m.history.getOperation(payload)
