@@ -56,6 +56,9 @@ type transactionState struct {
 	suspension suspensionTable
 	forecaster forecaster
 	tickAt     time.Duration
+	// exchangedAt is the last step that has sent exchange messages. isExchangeDeferred means that the next ones wait for the batching interval.
+	exchangedAt        time.Duration
+	isExchangeDeferred bool
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
 	decided      order.Position
 	hasLateInput bool
@@ -95,8 +98,7 @@ func (r *Replica) advanceTransactions() {
 		}
 	}
 	r.suspendBlockedProposals()
-	r.makeOffers()
-	t.exchange.SendMessages()
+	r.sendExchangeMessages()
 }
 
 // getDecidedPosition returns the stable position, or what it would be if no piece waited for an input.
