@@ -57,23 +57,6 @@ func (r *Replica) ReceiveExchange(now Clock, partition slotmap.PartitionID, site
 	return r.transactions.exchange.ReceiveMessage(&r.transactions.negotiator, now.Monotonic, partition, site, encoded)
 }
 
-// sendExchangeMessages makes the offers and sends the queued items, at each flush and otherwise once a batching interval.
-// A busy replica would else send each partner a packet in nearly every step. See journal/design/cart-cpu.md.
-func (r *Replica) sendExchangeMessages() {
-	t := &r.transactions
-	hasWork, isFlushing := t.negotiator.HasUnoffered() || t.exchange.HasUnsentItems(), r.flush.startedAt == r.now
-	t.isExchangeDeferred = hasWork && !isFlushing && r.now.Monotonic < r.getExchangeDueTime() && transactionHost{r}.MaySend()
-	if hasWork && !t.isExchangeDeferred {
-		t.exchangedAt = r.now.Monotonic
-		r.makeOffers()
-		t.exchange.SendMessages()
-	}
-}
-
-func (r *Replica) getExchangeDueTime() time.Duration {
-	return r.transactions.exchangedAt + r.cadence.batchingInterval
-}
-
 // restoreExchangeRows follows the restoration of a checkpoint.
 func (r *Replica) restoreExchangeRows() error {
 	r.dropSuspendedProposals()

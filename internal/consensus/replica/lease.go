@@ -208,13 +208,9 @@ func (r *Replica) getReadSlack(e *epoch, reader knowledge.Site) time.Duration {
 // minVisibilityWait lets one step execute the proposals that become visible within it.
 const minVisibilityWait = time.Millisecond
 
-// GetStepDeadline is GetDeadline, or the earlier time at which exchange messages are due, or a proposal becomes visible for which
-// a client of this site may wait.
+// GetStepDeadline is GetDeadline, or the earlier time at which a proposal becomes visible for which a client of this site may wait.
 func (r *Replica) GetStepDeadline() time.Duration {
 	deadline, e := r.GetDeadline(), r.epochs.getEpoch(r.positions.frontier.Epoch)
-	if r.transactions.isExchangeDeferred {
-		deadline = min(deadline, r.getExchangeDueTime())
-	}
 	if !e.isLeased() || r.requests.count == 0 {
 		return deadline
 	}

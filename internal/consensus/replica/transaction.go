@@ -56,9 +56,6 @@ type transactionState struct {
 	suspension suspensionTable
 	forecaster forecaster
 	tickAt     time.Duration
-	// exchangedAt is the last step that has sent exchange messages. isExchangeDeferred means that the next ones wait for the batching interval.
-	exchangedAt        time.Duration
-	isExchangeDeferred bool
 	// At the last tick, hasLateInput meant that a partner held the stable position below decided.
 	decided      order.Position
 	hasLateInput bool
@@ -98,7 +95,8 @@ func (r *Replica) advanceTransactions() {
 		}
 	}
 	r.suspendBlockedProposals()
-	r.sendExchangeMessages()
+	r.makeOffers()
+	t.exchange.SendMessages()
 }
 
 // getDecidedPosition returns the stable position, or what it would be if no piece waited for an input.

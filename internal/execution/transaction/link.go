@@ -106,9 +106,6 @@ func (x *Exchange) sendQueuedItems() {
 	x.unsentLinks = x.unsentLinks[:0]
 }
 
-// HasUnsentItems reports whether SendMessages may have work.
-func (x *Exchange) HasUnsentItems() bool { return len(x.unsentLinks) > 0 }
-
 // IsPartnerDisconnected reports whether the last message to the replica of partition at this site could not be sent.
 func (x *Exchange) IsPartnerDisconnected(partition slotmap.PartitionID) bool {
 	l := x.links[address{partition, x.options.Site}]
