@@ -110,4 +110,10 @@ var verdictMutations = []mutation{
 	{"rule V9: a seal decides the proposals below its truncation position", "GetDecidedPosition",
 		" && !r.isBelowTruncationPosition()", "",
 		"consensus/replica.TestRuleV9ReplicaBelowATruncationPositionReportsNoDecidedPosition"},
+	{"rule V10: a relayed report counts for every partition", "ReceiveMessage",
+		"x.receiveReport(received.reporter, site, received.report)", "for _, p := range x.partners {\np.report = received.report\n}",
+		"testing/sim.TestRuleV10RelayedReportCoversOnlyItsPartition"},
+	{"rule V10: no report is relayed", "relayReport",
+		"known.decided != (order.Position{})", "false",
+		"testing/sim.TestRuleV10SlowPartnersCostOnlyThePathFromTheNearestHealthySite"},
 }

@@ -31,6 +31,7 @@ var eventMetrics = [...]struct {
 	{"onetrip_early_verdicts_total", "Verdicts that were published before their pieces led their queues.", func(c *replica.Counters) uint64 { return c.EarlyVerdicts }},
 	{"onetrip_forecast_proposals_total", "Pending proposals that were evaluated for early verdicts, once for each forecast.", func(c *replica.Counters) uint64 { return c.ForecastProposals }},
 	{"onetrip_void_pieces_total", "Pieces of any site whose attempt had no effect.", func(c *replica.Counters) uint64 { return c.VoidPieces }},
+	{"onetrip_relayed_inputs_total", "Inputs of another partition that another site has supplied first.", func(c *replica.Counters) uint64 { return c.RelayedInputs }},
 	{"onetrip_input_queries_total", "Requests for an overdue input of another partition.", func(c *replica.Counters) uint64 { return c.InputQueries }},
 	{"onetrip_epochs_total", "Epochs that this node's replicas learned of.", func(c *replica.Counters) uint64 { return c.Epochs }},
 	{"onetrip_censuses_total", "Censuses that this node's replicas took.", func(c *replica.Counters) uint64 { return c.Censuses }},

@@ -34,6 +34,10 @@ func (h transactionHost) HasLinkBudget(site knowledge.Site) bool {
 	return h.replica.getSendBudget == nil || h.replica.peers[site].linkBudget > 0
 }
 
+func (h transactionHost) GetRoundTrip(site knowledge.Site) time.Duration {
+	return h.replica.peers[site].delay.GetRoundTrip()
+}
+
 func (h transactionHost) ListPeersByDistance() []knowledge.Site {
 	r := h.replica
 	return slices.SortedStableFunc(r.links.getConnectedPeers().All(), func(a, b knowledge.Site) int {

@@ -41,6 +41,7 @@ type Counters struct {
 	UnissuedPieces     uint64 // of this site, which needed another round of offers
 	LatePieces         uint64 // issued after the timestamp of their attempt
 	InputQueries       uint64
+	RelayedInputs      uint64 // that a peer has supplied before this site's partner
 	CollectedInputs    uint64
 	CollectedAnswers   uint64 // to queries for a collected input
 	Suspensions        uint64

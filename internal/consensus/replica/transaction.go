@@ -87,6 +87,7 @@ func (r *Replica) advanceTransactions() {
 		t.negotiator.RepeatOffers(r.limits.IdleInterval, r.hasOfferTimedOut)
 		queryCount, needsSnapshot := t.exchange.QueryMissingInputs(r.isSuspensionStalled())
 		r.counters.InputQueries, r.positions.needsSnapshot = r.counters.InputQueries+queryCount, needsSnapshot
+		r.counters.RelayedInputs = t.exchange.GetRelayedInputCount()
 		r.compactArrivals()
 		t.hasLateInput = r.hasAwaitedInput(r.findFirstUnstable(), transaction.MaxQueryInterval)
 		if decided := r.getDecidedPosition(); t.decided.IsBefore(decided) { // Rule X12.

@@ -21,6 +21,8 @@ const maxReportedCount = 2048
 type report struct {
 	decided      order.Position
 	dependencies []dependency
+	// evaluated does not affect safety. Through it, the sender has published each verdict that a forecast determines.
+	evaluated order.Position
 }
 
 // dependency describes the subtransactions of a report that lack the input of one partner.
@@ -32,6 +34,7 @@ type dependency struct {
 
 func serializeReport(c *codec.Coder, coded *report) {
 	order.SerializePosition(c, &coded.decided, 0)
+	order.SerializePosition(c, &coded.evaluated, coded.decided.Timestamp)
 	if count := codec.Length(c, len(coded.dependencies)); c.IsDecoding() {
 		coded.dependencies = make([]dependency, count)
 	}
@@ -45,12 +48,18 @@ func serializeReport(c *codec.Coder, coded *report) {
 func (x *Exchange) updateOwnReport() {
 	own := &x.ownReport
 	own.decided, own.dependencies = x.host.GetDecidedPosition(), own.dependencies[:0]
+	own.evaluated = own.decided
 	for index, s := range x.table.listUnfinished() {
 		if own.decided.IsBefore(s.position) {
 			break
 		}
+		previous := order.Position{Epoch: s.position.Epoch, Timestamp: s.position.Timestamp - 1}
+		isUnevaluated := s.Proposal != nil && s.usesVerdicts && !s.isVoid && !s.wasCandidate && s.GetOwnInput() == nil
+		if (isUnevaluated || index == maxReportedCount) && previous.IsBefore(own.evaluated) {
+			own.evaluated = previous
+		}
 		if index == maxReportedCount {
-			own.decided = order.Position{Epoch: s.position.Epoch, Timestamp: s.position.Timestamp - 1}
+			own.decided = previous
 			break
 		}
 		for partnerIndex := 0; s.Proposal != nil && !s.isVoid && partnerIndex < len(s.inputs); partnerIndex++ {

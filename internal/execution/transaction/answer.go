@@ -1,18 +1,11 @@
 package transaction
 
-import (
-	"cmp"
-	"time"
-)
+import "cmp"
 
 // This file publishes inputs, and answers the queries of partners and peers (rules X7 and X9).
 
-const (
-	// maxRowQueries bounds the queries that wait for the state machine. Further ones are dropped.
-	maxRowQueries = 4096
-	// relayDuration is how long after its query a peer gets every answer of that partner.
-	relayDuration = time.Second
-)
+// maxRowQueries bounds the queries that wait for the state machine. Further ones are dropped.
+const maxRowQueries = 4096
 
 // publishAnswer sends the input of s, or that it is void, to its partners.
 func (x *Exchange) publishAnswer(s *Subtransaction, published answer) {
@@ -47,7 +40,9 @@ func (x *Exchange) receiveQuery(asked *query) {
 	isAnswered := known != nil && x.answerFromSubtransaction(asked, known)
 	switch position := asked.getPosition(asked.producer); {
 	case asked.producer.Partition != x.options.Partition:
-		x.getPartner(asked.producer.Partition).relayUntil[asked.site] = x.host.GetMonotonic() + relayDuration
+		if asked.attempt != 0 {
+			x.acceptSubscription(asked)
+		}
 		if !isAnswered {
 			x.forwardQuery(asked, known != nil)
 		}

@@ -44,6 +44,7 @@ type ExchangeHost interface {
 	GetFloor() order.Position
 	// ListPeersByDistance returns the other sites that are connected, the nearest first.
 	ListPeersByDistance() []knowledge.Site
+	GetRoundTrip(site knowledge.Site) time.Duration
 	// HasLinkBudget is false if a further message to site would delay a vote.
 	HasLinkBudget(site knowledge.Site) bool
 	// MaySend is false while no message may leave (rules 16 and L7).
@@ -74,16 +75,25 @@ type Exchange struct {
 	// rowQueries wait for AnswerRowQueries.
 	rowQueries []query
 	schedule   forecastSchedule
+
+	relayedInputCount uint64
 }
 
 // partner is what this replica knows of another partition.
 type partner struct {
 	answeredAt time.Duration // by its replica at this site
 	// inputAt is the arrival of that replica's last input, or zero.
-	inputAt    time.Duration
-	relayUntil [knowledge.MaxSites]time.Duration
+	inputAt time.Duration
+	// suppliedAt is the arrival of the last new answer from any site, or zero.
+	suppliedAt time.Duration
 	floor      order.Position
-	report     report // the last one of its replica at this site
+	report     report
+	// evaluated is that of the last report of its replica at this site.
+	evaluated order.Position
+
+	subscriptions [knowledge.MaxSites]subscription
+	// relayUntil is the latest of subscriptions. examinedAt is the last tick at which a subtransaction lacked an input of the partner.
+	relayUntil, examinedAt time.Duration
 }
 
 // NewExchange returns an Exchange without subtransactions. RestoreRows must precede its use.

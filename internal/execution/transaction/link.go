@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -21,6 +22,9 @@ type link struct {
 	address
 	message        []byte
 	isDisconnected bool // at the last message
+	// isUrgent is false while message has only relayed items, which wait until relayAt.
+	isUrgent bool
+	relayAt  time.Duration
 }
 
 // ReceiveMessage takes a message of another replica's Options.Send, and keeps references into it. It passes offers and refusals
@@ -35,10 +39,14 @@ func (x *Exchange) ReceiveMessage(negotiator *Negotiator, arrivalTime time.Durat
 		case received.kind == itemQuery:
 			x.receiveQuery(&received.query)
 		case received.kind == itemAnswer:
+			received.answer.source = site
 			x.receiveAnswer(&received.answer, isFromPartner)
+		case received.kind == itemRelayedReport:
+			x.receiveReport(received.reporter, site, received.report)
 		case !isFromPartner:
 		case received.kind == itemReport:
-			x.getPartner(partition).report = received.report
+			x.getPartner(partition).evaluated = received.report.evaluated
+			x.receiveReport(partition, site, received.report)
 		case received.kind == itemOffer || received.kind == itemRowsOffer:
 			received.offer.Partition = partition
 			negotiator.PartnerClock.recordSample(received.offer.Time, arrivalTime)
@@ -53,18 +61,25 @@ func (x *Exchange) ReceiveMessage(negotiator *Negotiator, arrivalTime time.Durat
 // sendToPartner ignores this replica's own partition.
 func (x *Exchange) sendToPartner(partition slotmap.PartitionID, sent *item) {
 	if partition != x.options.Partition {
-		x.queueItem(address{partition, x.options.Site}, sent)
+		x.queueItem(address{partition, x.options.Site}, sent, true)
 	}
 }
 
 // sendToPeer drops sent if the link is full, so that it delays no vote.
 func (x *Exchange) sendToPeer(site knowledge.Site, sent *item) {
 	if site != x.options.Site && x.host.HasLinkBudget(site) {
-		x.queueItem(address{x.options.Partition, site}, sent)
+		x.queueItem(address{x.options.Partition, site}, sent, true)
 	}
 }
 
-func (x *Exchange) queueItem(to address, sent *item) {
+// relayToPeer is sendToPeer for an item that may wait for relayInterval.
+func (x *Exchange) relayToPeer(site knowledge.Site, sent *item) {
+	if site != x.options.Site && x.host.HasLinkBudget(site) {
+		x.queueItem(address{x.options.Partition, site}, sent, false)
+	}
+}
+
+func (x *Exchange) queueItem(to address, sent *item, isUrgent bool) {
 	l := x.links[to]
 	if l == nil {
 		l = &link{address: to}
@@ -75,7 +90,9 @@ func (x *Exchange) queueItem(to address, sent *item) {
 	}
 	encoder := codec.NewEncoder(l.message)
 	serializeItem(encoder, sent, x.options.SiteCount)
-	if l.message = encoder.GetBytes(); len(l.message) >= maxMessageBytes {
+	l.message = encoder.GetBytes()
+	if l.isUrgent = l.isUrgent || isUrgent; len(l.message) >= maxMessageBytes {
+		l.isUrgent = true
 		x.sendQueuedItems()
 		l.message = nil
 	}
@@ -83,7 +100,7 @@ func (x *Exchange) queueItem(to address, sent *item) {
 
 // SendMessages sends the queued items, or drops them unless ExchangeHost.MaySend holds. It ends each step.
 func (x *Exchange) SendMessages() {
-	if x.usesVerdicts && len(x.unsentLinks) > 0 {
+	if x.usesVerdicts && slices.ContainsFunc(x.unsentLinks, func(l *link) bool { return l.site == x.options.Site }) {
 		x.updateOwnReport()
 		for _, l := range x.unsentLinks {
 			if l.site == x.options.Site {
@@ -97,13 +114,17 @@ func (x *Exchange) SendMessages() {
 }
 
 func (x *Exchange) sendQueuedItems() {
-	for _, l := range x.unsentLinks {
+	now := x.host.GetMonotonic()
+	x.unsentLinks = slices.DeleteFunc(x.unsentLinks, func(l *link) bool {
+		if !l.isUrgent && now < l.relayAt {
+			return false
+		}
 		if x.host.MaySend() {
 			l.isDisconnected = !x.options.Send(l.partition, l.site, l.message)
 		}
-		l.message = l.message[:0]
-	}
-	x.unsentLinks = x.unsentLinks[:0]
+		l.message, l.isUrgent, l.relayAt = l.message[:0], false, now+relayInterval
+		return true
+	})
 }
 
 // IsPartnerDisconnected reports whether the last message to the replica of partition at this site could not be sent.

@@ -19,9 +19,10 @@ const (
 	itemRefusal
 	itemQuery
 	itemAnswer
-	// These two are sent only once a subtransaction uses verdicts, which needs cluster version 3.
+	// These three are sent only once a subtransaction uses verdicts, which needs cluster version 3.
 	itemRowsOffer
 	itemReport
+	itemRelayedReport
 	itemKindCount
 )
 
@@ -70,6 +71,7 @@ type answer struct {
 	input      []byte
 	floor      order.Position
 	conditions []AttemptID
+	source     knowledge.Site // of the sender; not coded
 }
 
 func (a *answer) hasInput() bool { return a.kind == answerInput || a.kind == answerConditionalInput }
@@ -83,6 +85,7 @@ type item struct {
 	query       query
 	answer      answer
 	report      report
+	reporter    slotmap.PartitionID // of a relayed report
 }
 
 func serializeItem(c *codec.Coder, coded *item, siteCount int) {
@@ -92,6 +95,9 @@ func serializeItem(c *codec.Coder, coded *item, siteCount int) {
 		serializeOffer(c, &coded.offer)
 		coded.offer.needsRows = coded.kind == itemRowsOffer
 	case itemReport:
+		serializeReport(c, &coded.report)
+	case itemRelayedReport:
+		codec.Unsigned(c, &coded.reporter)
 		serializeReport(c, &coded.report)
 	case itemRefusal:
 		codec.Fixed(c, &coded.transaction)

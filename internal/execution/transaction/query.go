@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ func (x *Exchange) QueryMissingInputs(isSuspensionStalled bool) (queryCount uint
 		return 0, false
 	}
 	now, frontier, peers, queriedCount := x.host.GetMonotonic(), x.host.GetFrontier(), x.host.ListPeersByDistance(), 0
+	queryCount = x.updateSubscriptions(peers, now)
 	for _, ordered := range t.ordered {
 		if frontier.IsBefore(ordered.position) {
 			break
@@ -43,7 +45,8 @@ func (x *Exchange) QueryMissingInputs(isSuspensionStalled bool) (queryCount uint
 		switch {
 		case isSuspensionStalled && s.Proposal.IsSuspended():
 			interval = suspendedQueryInterval
-		case x.areMissingPartnersExecuting(s, now) && !s.isInputLate(now, x.host.GetRoundTimeout()):
+		case !x.isInputOverdue(s, now):
+			queryCount += x.probeOmittedVerdicts(s, now)
 			continue
 		case !s.Proposal.LeadsAllQueues(): // Its partners usually wait too, and queries for a whole queue would slow the exchange of its head.
 			interval = min(3*(s.queriedAt-s.coveredAt), suspendedQueryInterval)
@@ -56,59 +59,74 @@ func (x *Exchange) QueryMissingInputs(isSuspensionStalled bool) (queryCount uint
 	return queryCount, needsSnapshot
 }
 
-// areMissingPartnersExecuting reports whether each partner whose input s lacks has lately sent another input.
-func (x *Exchange) areMissingPartnersExecuting(s *Subtransaction, now time.Duration) bool {
+// isInputOverdue is false while the partners supply other inputs, and will probably publish those of s unasked. They reach their
+// subtransactions at about the time at which s leads its queues and has published its own input.
+func (x *Exchange) isInputOverdue(s *Subtransaction, now time.Duration) bool {
+	if now-s.coveredAt > x.host.GetRoundTimeout() {
+		return true
+	}
 	for index, producer := range s.envelope.Participants {
-		if index != s.ownIndex && s.inputs[index] == nil && !x.getPartner(producer.Partition).hasInputSince(now-MaxQueryInterval) {
-			return false
+		if index != s.ownIndex && s.inputs[index] == nil && x.getPartner(producer.Partition).isSilent(now) {
+			return true
 		}
 	}
-	return true
-}
-
-// isInputLate reports whether executing partners should have sent their inputs for s. They reach their subtransactions at about the time
-// at which s leads its queues and has published its own input. Before that, a query can only find that the attempt is void.
-func (s *Subtransaction) isInputLate(now, roundTimeout time.Duration) bool {
-	if s.inputs[s.ownIndex] == nil || !s.Proposal.LeadsAllQueues() {
-		return now-s.coveredAt > roundTimeout
+	delay := TickInterval
+	if s.usesVerdicts { // probeOmittedVerdicts finds a void sooner.
+		delay = x.host.GetRoundTimeout() / 2
 	}
-	return now-s.publishedAt > TickInterval
+	return s.GetOwnInput() != nil && s.Proposal.LeadsAllQueues() && now-s.publishedAt > delay
 }
 
-// queryInputs also asks one of peers, in turn, for the input of a partner that is silent or far behind.
-func (x *Exchange) queryInputs(s *Subtransaction, peers []knowledge.Site, now time.Duration) (queryCount uint64) {
-	needsLongerInput, waitDuration, peerIndex := s.HasPartnerInputs(), now-s.coveredAt, s.peerQueryCount
+// probeOmittedVerdicts asks each partner once that has passed s without a verdict. Its subtransaction was probably never issued, and
+// only a query finds that. If s first had to lead its queues, each such attempt would stop a hot key for two messages.
+func (x *Exchange) probeOmittedVerdicts(s *Subtransaction, now time.Duration) (queryCount uint64) {
 	for index, producer := range s.envelope.Participants {
-		if index == s.ownIndex || s.inputs[index] != nil && !needsLongerInput {
-			continue
-		}
-		sent := item{kind: itemQuery, query: query{
-			attempt: s.envelope.Attempt, producer: producer, consumer: s.envelope.Participants[s.ownIndex], timestamp: s.envelope.Timestamp,
-			site: x.options.Site, knownLength: uint32(len(s.inputs[index])), waitDuration: waitDuration,
-		}}
-		queryCount++
-		x.sendToPartner(producer.Partition, &sent)
-		isSilent := now-x.getPartner(producer.Partition).answeredAt > MaxQueryInterval
-		if len(peers) > 0 && (isSilent || waitDuration > x.host.GetRoundTimeout()/2) {
-			s.peerQueryCount = peerIndex + 1
-			x.sendToPeer(peers[peerIndex%len(peers)], &sent)
+		if bit := uint64(1) << (index % 64); s.usesVerdicts && index != s.ownIndex && s.inputs[index] == nil && s.probedMask&bit == 0 &&
+			!x.getPartner(producer.Partition).evaluated.IsBefore(s.envelope.getPosition(index)) {
+			s.probedMask, queryCount = s.probedMask|bit, queryCount+1
+			x.sendToPartner(producer.Partition, x.buildQuery(s, index, now))
 		}
 	}
 	return queryCount
 }
 
+// isSilent reports whether no site has lately supplied an answer of p.
+func (p *partner) isSilent(now time.Duration) bool {
+	return now-max(p.answeredAt, p.suppliedAt) > MaxQueryInterval
+}
+
+// queryInputs also asks one of peers, in turn, for the input of a partner that is silent or far behind.
+func (x *Exchange) queryInputs(s *Subtransaction, peers []knowledge.Site, now time.Duration) (queryCount uint64) {
+	needsLongerInput, peerIndex := s.HasPartnerInputs(), s.peerQueryCount
+	for index, producer := range s.envelope.Participants {
+		if index == s.ownIndex || s.inputs[index] != nil && !needsLongerInput {
+			continue
+		}
+		sent := x.buildQuery(s, index, now)
+		queryCount++
+		x.sendToPartner(producer.Partition, sent)
+		if len(peers) > 0 && (x.getPartner(producer.Partition).isSilent(now) || sent.query.waitDuration > x.host.GetRoundTimeout()/2) {
+			s.peerQueryCount = peerIndex + 1
+			x.queryPeer(peers[peerIndex%len(peers)], sent, now)
+		}
+	}
+	return queryCount
+}
+
+func (x *Exchange) buildQuery(s *Subtransaction, producerIndex int, now time.Duration) *item {
+	return &item{kind: itemQuery, query: query{
+		attempt: s.envelope.Attempt, producer: s.envelope.Participants[producerIndex], consumer: s.envelope.Participants[s.ownIndex], timestamp: s.envelope.Timestamp,
+		site: x.options.Site, knownLength: uint32(len(s.inputs[producerIndex])), waitDuration: now - cmp.Or(s.coveredAt, now),
+	}}
+}
+
 func (x *Exchange) receiveAnswer(received *answer, isFromPartner bool) {
 	producer := x.getPartner(received.producer)
 	if isFromPartner {
-		now, ownSite := x.host.GetMonotonic(), x.options.Site
-		if producer.answeredAt = now; received.hasInput() {
-			producer.inputAt = now
+		if producer.answeredAt = x.host.GetMonotonic(); received.hasInput() {
+			producer.inputAt = producer.answeredAt
 		}
-		for site := range knowledge.NewFullSiteSet(x.options.SiteCount).Without(ownSite).All() {
-			if site == received.site || received.site == ownSite && now < producer.relayUntil[site] && len(received.input) <= x.options.LongInputBytes {
-				x.sendToPeer(site, &item{kind: itemAnswer, answer: *received})
-			}
-		}
+		x.sendToPeer(received.site, &item{kind: itemAnswer, answer: *received}) // if that peer's query was forwarded
 	}
 	if received.kind != answerFloor {
 		x.applyAnswer(received)

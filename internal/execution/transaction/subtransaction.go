@@ -37,6 +37,8 @@ type Subtransaction struct {
 	coveredAt, queriedAt time.Duration
 	publishedAt          time.Duration // of the own input
 	peerQueryCount       int
+	// probedMask has a bit for each participant that probeOmittedVerdicts has asked, or whose verdict is deferred.
+	probedMask uint64
 
 	usesVerdicts, isCertain, isApplied bool
 	wasCandidate                       bool // of a forecast
@@ -51,6 +53,11 @@ type orderedSubtransaction struct {
 	*Subtransaction
 }
 
+type historyEntry struct {
+	position order.Position
+	attempt  AttemptID
+}
+
 // subtransactionTable has the subtransactions by their attempts.
 //
 // Invariants:
@@ -63,6 +70,8 @@ type subtransactionTable struct {
 	// finished supplies this partition's other replicas, even if no replica of a partner runs.
 	finished     expiringMap[AttemptID, *Subtransaction]
 	earlyAnswers expiringMap[AttemptID, []answer]
+	// history has the last maxHistoryLength finished subtransactions, for new subscribers.
+	history []historyEntry
 	// lastPositions has the highest position of a subtransaction with each partner.
 	lastPositions map[slotmap.PartitionID]order.Position
 }
@@ -107,17 +116,19 @@ func (s *Subtransaction) HasAwaitedInput(now, duration time.Duration) bool {
 	return s.coveredAt != 0 && now-s.coveredAt > duration && !s.isVoid && !s.IsRunnable()
 }
 
-func (s *Subtransaction) recordAnswer(received *answer) {
+// recordAnswer reports whether received has made s void, or has a longer input.
+func (s *Subtransaction) recordAnswer(received *answer) (isNew bool) {
 	switch index := s.envelope.findParticipant(received.producer); {
 	case index < 0 || index == s.ownIndex:
 	case received.kind == answerVoid:
-		s.isVoid = true
+		isNew, s.isVoid = !s.isVoid, true
 	case received.kind == answerCollected:
 		s.isCollected = true
 	case len(received.input) > len(s.inputs[index]):
 		s.setInput(index, received.input)
-		s.hasNewInput, s.isCollected = true, false
+		isNew, s.hasNewInput, s.isCollected = true, true, false
 	}
+	return isNew
 }
 
 func (s *Subtransaction) setInput(index int, input []byte) {
@@ -173,8 +184,8 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 		}
 	}
 	for _, early := range t.earlyAnswers.takeValue(added.envelope.Attempt) {
-		if !x.deferAnswer(&early) {
-			added.recordAnswer(&early)
+		if !x.deferAnswer(&early) && added.recordAnswer(&early) {
+			x.relayNewAnswer(added, &early)
 		}
 	}
 	return true
@@ -185,10 +196,14 @@ func (x *Exchange) applyAnswer(received *answer) {
 	t := &x.table
 	if s := t.pending[received.attempt]; s != nil {
 		if !x.deferAnswer(received) {
-			s.recordAnswer(received)
+			if s.recordAnswer(received) {
+				x.relayNewAnswer(s, received)
+			}
 			x.schedule.hasNewInput = true
 			x.updateCertainty(s)
 			x.host.ResumeSubtransaction(s)
+		} else if index := s.envelope.findParticipant(received.producer); index >= 0 {
+			s.probedMask |= 1 << (index % 64)
 		}
 	} else if t.finished.findValue(received.attempt) == nil {
 		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input), x.options.CacheBytes)
@@ -235,6 +250,7 @@ func (x *Exchange) FinishSubtransaction(s *Subtransaction, hasEffect bool) {
 		s.isVoid = true
 	}
 	x.table.finished.putValue(s.envelope.Attempt, s, size, x.options.CacheBytes)
+	x.table.history = append(x.table.history[max(len(x.table.history)+1-maxHistoryLength, 0):], historyEntry{s.GetPosition(), s.envelope.Attempt})
 	if hasEffect {
 		x.markCertain(s)
 	}

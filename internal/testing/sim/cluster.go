@@ -69,6 +69,8 @@ type Cluster struct {
 	inputPaddingBytes int
 	// dropsPartnerMessages loses the exchange messages from this partition to the others.
 	dropsPartnerMessages bool
+	// partnerMessageLags is added to their delay, by site.
+	partnerMessageLags [knowledge.MaxSites]time.Duration
 
 	options Options
 	// partitions is nil unless the cluster is one of several.

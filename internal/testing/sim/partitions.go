@@ -63,14 +63,15 @@ func (p *Partitions) Submit(site knowledge.Site, roundCount int, pieces map[slot
 // sendExchange implements replica.Options.SendExchange. Its messages may overtake each other.
 func (n *Node) sendExchange(partition slotmap.PartitionID, site knowledge.Site, message []byte) bool {
 	c, link := n.cluster, &n.cluster.partitions.SiteLink
+	lag := c.partnerMessageLags[site]
 	if site != n.site {
-		link = c.GetLink(n.site, site)
+		link, lag = c.GetLink(n.site, site), 0
 	} else if c.dropsPartnerMessages {
 		return true
 	}
 	receiver, message := c.partitions.Clusters[partition].nodes[site], slices.Clone(message)
 	for isSent, jitter := !link.IsCut && !c.drawBool(link.LossRate), link.Jitter; isSent; isSent, jitter = c.drawBool(link.DuplicationRate), maxReorderDelay {
-		c.Schedule(link.Delay+c.drawDuration(jitter), func() {
+		c.Schedule(link.Delay+lag+c.drawDuration(jitter), func() {
 			receiver.deliverInput(func() {
 				c.failOnError(receiver.replica.ReceiveExchange(receiver.getClock(), c.partition, n.site, message))
 			})

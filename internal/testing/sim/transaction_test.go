@@ -15,7 +15,7 @@ import (
 
 // transactionCounts are the events that only seeds with several partitions can cover.
 var transactionCounts = []string{
-	"ExecutedPieces", "VoidPieces", "UnissuedPieces", "LatePieces", "InputQueries", "CollectedInputs", "CollectedAnswers", "Suspensions", "LateWrites",
+	"ExecutedPieces", "VoidPieces", "UnissuedPieces", "LatePieces", "InputQueries", "RelayedInputs", "CollectedInputs", "CollectedAnswers", "Suspensions", "LateWrites",
 }
 
 // verdictCounts adds those that need separable transactions.

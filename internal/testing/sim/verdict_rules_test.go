@@ -15,12 +15,16 @@ import (
 // startSeparablePartitions returns partitions on three sites, whose transactions use verdicts.
 func startSeparablePartitions(t *testing.T, partitionCount int) partitionPair {
 	t.Parallel()
+	return startSeparablePartitionsOn(t, partitionCount, GetRingRoundTrips(3))
+}
+
+func startSeparablePartitionsOn(t *testing.T, partitionCount int, roundTrips [][]time.Duration) partitionPair {
 	limits := replica.NewLimits(2 * time.Millisecond)
 	limits.StoreFlushInterval = time.Second
-	p := NewPartitions(Options{RoundTrips: GetRingRoundTrips(3), Limits: limits, KeyCount: 64}, partitionCount)
+	p := NewPartitions(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 64}, partitionCount)
 	p.UsesVerdicts = true
 	for _, c := range p.Clusters {
-		testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, 3, c.GetSites())))
+		testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, len(roundTrips), c.GetSites())))
 	}
 	pair := partitionPair{p, t, p.Clusters[0], p.Clusters[1]}
 	pair.runFor(time.Second)
