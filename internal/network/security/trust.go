@@ -11,7 +11,7 @@ import (
 // trustWatch belongs to an open connection with another node.
 type trustWatch struct {
 	presented []*x509.Certificate
-	// startTime replaces the present in each verification, since a connection may outlive its certificate.
+	// startTime is when presented was valid. A connection may outlive its certificate.
 	startTime    time.Time
 	onRevocation func()
 }
@@ -44,8 +44,24 @@ func (w *trustWatches) listWatches() []*trustWatch {
 	return slices.Collect(maps.Keys(w.watches))
 }
 
+// verifyWatch accepts a CA that was valid at the start of the connection, and one that has been renewed since.
 func (i *Identity) verifyWatch(watch *trustWatch) {
-	if _, err := i.verifyChain(i.current.Load().authorities, watch.presented, watch.startTime); err != nil && i.peers.removeWatch(watch) {
+	authorities, now := i.current.Load().authorities, time.Now()
+	_, err := i.verifyChain(authorities, watch.presented, watch.startTime)
+	if err != nil {
+		_, err = i.verifyChain(authorities, extendValidity(watch.presented, now), now)
+	}
+	if err != nil && i.peers.removeWatch(watch) {
 		watch.onRevocation()
 	}
+}
+
+// extendValidity returns copies of certificates that expire at endTime. Their signatures cover only the unchanged encoding.
+func extendValidity(certificates []*x509.Certificate, endTime time.Time) (copies []*x509.Certificate) {
+	for _, certificate := range certificates {
+		extended := *certificate
+		extended.NotAfter = endTime
+		copies = append(copies, &extended)
+	}
+	return copies
 }
