@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -121,6 +122,32 @@ func (d *database) cloneRows(t testing.TB) *database {
 		cloned.state.Set([]byte(key), value)
 	}
 	return cloned
+}
+
+func TestLongOutboxWithPendingEntriesIsTrimmedInSteps(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	const entryCount, pendingInterval = 300_000, 100
+	database := newDatabase(t)
+	database.fillStream("s", entryCount)
+	database.runScript("XGROUP CREATE s g 0")
+	for range entryCount / 10_000 {
+		database.runLine("XREADGROUP GROUP g c STREAMS s >")
+	}
+	database.runScript("XTRIM s MAXLEN ~ 0 LIMIT 100 ACKED => :0\nXADD s MAXLEN 0 ACKED 400000-0 a 1 => 400000-0\nXPENDING s g IDLE 3600000 - 200000 10 => *0")
+	for first := 0; first < entryCount; first += pendingInterval {
+		line := "XACK s g"
+		for number := first + 1; number < first+pendingInterval; number++ {
+			line += " " + strconv.Itoa(number)
+		}
+		database.runLine(line)
+	}
+	for stepCount, reply := 0, ""; reply != ":0"; stepCount++ {
+		if reply = database.runLine("XTRIM s MAXLEN 0 ACKED"); reply[0] != ':' || stepCount > 10 {
+			t.Fatalf("step %d replied %q, expected a count, and 0 within 10 steps", stepCount, reply)
+		}
+	}
+	database.runScript("XLEN s => :3001")
 }
 
 func TestRemovalsFromALongStreamAreBounded(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // getIdleTime returns the milliseconds since unixTime, which a site with a later clock may have recorded.
@@ -64,11 +65,15 @@ func (c *call) selectPending(group *collection.Group, query *pendingQuery) (sele
 			return nil
 		}
 	}
+	stepCost := registry.LookupCostBytes
+	if consumer == nil && c.tx.GetClusterVersion() >= formats.Cluster3 { // It reads consecutive rows, whose pages bound its work.
+		stepCost = 0
+	}
 	c.stream.VisitPending(group, c.stream.FindPendingRange(group, consumer, query.first, query.last), func(pending collection.PendingEntry) bool {
 		if query.count > 0 && c.getIdleTime(pending.DeliveryTime) >= query.minIdleTime {
 			selected = append(selected, pending)
 		}
-		return int64(len(selected)) < query.count && c.chargeBytes(registry.LookupCostBytes)
+		return int64(len(selected)) < query.count && c.chargeBytes(stepCost)
 	})
 	return selected
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
 // These decide what an approximate trim removes, so they are part of the log's format.
@@ -16,7 +17,7 @@ const (
 // trimOptions are the options that XADD and XTRIM share.
 type trimOptions struct {
 	hasMaxLength, hasMinID, hasLimit, hasPolicy bool
-	isApproximate                               bool
+	isApproximate, isAdd                        bool
 	// needsStream is NOMKSTREAM.
 	needsStream      bool
 	maxLength, limit int64
@@ -26,6 +27,7 @@ type trimOptions struct {
 
 // parseOptions returns the arguments from the ID of an XADD on.
 func (o *trimOptions) parseOptions(arguments [][]byte, isAdd bool) (rest [][]byte, err error) {
+	o.isAdd = isAdd
 	for rest = arguments; err == nil && len(rest) > 0; rest = rest[1:] {
 		word, hasValue := rest[0], len(rest) > 1
 		switch policy, isPolicy := parsePolicy(word); {
@@ -127,7 +129,7 @@ func (c *call) trimStream(o *trimOptions) (removedCount int) {
 		c.removeReferencesThrough(c.stream.GetID(excessCount - 1))
 	}
 	if o.policy == keepReferenced {
-		c.trimAcknowledged(excessCount, endRank)
+		c.trimAcknowledged(excessCount, endRank, o.isApproximate || o.isAdd)
 	} else {
 		c.stream.RemoveRange(collection.Range{End: excessCount})
 	}
@@ -153,12 +155,20 @@ func (c *call) removeReferencesThrough(lastID streamID) {
 
 // trimAcknowledged removes the first excessCount entries before endRank that each group has read and acknowledged.
 // Its cost depends on the pending entries that it passes, since it removes the entries between two of them as one range.
-func (c *call) trimAcknowledged(excessCount, endRank int) {
-	groups := c.stream.ListGroups()
+// From cluster version 3 on, it stops after half of the remaining work, since saving the pages can take the other half.
+// Unless isOptional is set, it first removes an entry, so a result of zero means that none can be removed.
+func (c *call) trimAcknowledged(excessCount, endRank int, isOptional bool) {
+	groups, stepCost, reservedBytes := c.stream.ListGroups(), registry.UpdateCostBytes, 0
+	if c.tx.GetClusterVersion() >= formats.Cluster3 {
+		stepCost, reservedBytes = registry.LookupCostBytes, c.tx.GetRemainingBytes()/2
+	}
 	for _, group := range groups {
 		endRank = min(endRank, c.stream.FindRangeAfter(group.LastID).Start)
 	}
-	for rank := 0; rank < endRank && excessCount > 0 && c.chargeBytes(registry.UpdateCostBytes*len(groups)); {
+	for rank := 0; rank < endRank && excessCount > 0 && c.chargeBytes(stepCost*len(groups)); {
+		if isOptional && c.tx.GetRemainingBytes() < reservedBytes {
+			return
+		}
 		id, runCount, isPending := c.stream.GetID(rank), min(endRank-rank, excessCount), false
 		for _, group := range groups {
 			if positions := c.stream.FindPendingRange(group, nil, id, collection.MaxStreamID); positions.GetCount() > 0 {
@@ -172,6 +182,6 @@ func (c *call) trimAcknowledged(excessCount, endRank int) {
 			continue
 		}
 		c.stream.RemoveRange(collection.Range{Start: rank, End: rank + runCount})
-		excessCount, endRank = excessCount-runCount, endRank-runCount
+		excessCount, endRank, isOptional = excessCount-runCount, endRank-runCount, true
 	}
 }
