@@ -79,6 +79,9 @@ func (d *dispatcher) sendMessageLocked(channelKind Kind, channel, message []byte
 		for _, subscribed := range t.subscriptions {
 			subscribed.subscriber.sendPushLocked(d.push)
 		}
+		if len(d.push) >= MinSharedPushBytes {
+			d.push = nil
+		}
 		h.deliveredCount.Add(uint64(len(t.subscriptions)))
 	}
 }

@@ -10,9 +10,12 @@ import (
 // subscriptionOverheadBytes is about the memory of a subscription and its topic, without the name.
 const subscriptionOverheadBytes = 192
 
+// MinSharedPushBytes is the size from which the subscribers of a message share one copy of it.
+const MinSharedPushBytes = 16 << 10
+
 // Client is the connection of a Subscriber. Any goroutine calls its methods, which must neither block nor call the Hub.
 type Client interface {
-	// SendPush copies a RESP2 array, which RESP3 sends as a push.
+	// SendPush copies a RESP2 array, which RESP3 sends as a push. It may keep one of MinSharedPushBytes or more, which never changes.
 	SendPush(array []byte)
 	// NotifyGap ends the connection, because it may miss a message.
 	NotifyGap()
@@ -68,6 +71,13 @@ func (s *Subscriber) Subscribe(kind Kind, names [][]byte) bool {
 		s.sendAcknowledgementLocked(kind, "subscribe", resp.AppendBulk(nil, name))
 	}
 	return true
+}
+
+// RequestEvents makes the node start to receive the events of names, which a later Subscribe then need not wait for.
+func (s *Subscriber) RequestEvents(kind Kind, names [][]byte) {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	s.hub.requireEventsLocked(kind, names)
 }
 
 // Unsubscribe removes and acknowledges each of names, or every subscription of kind if names is empty.

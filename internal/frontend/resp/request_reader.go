@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"sync"
 )
@@ -121,6 +122,17 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 		}
 	}
 	return r.arguments, nil
+}
+
+// PeekRequests iterates over the complete requests in the buffer, up to the first invalid one, without consuming them.
+func (r *RequestReader) PeekRequests() iter.Seq[[][]byte] {
+	return func(yield func([][]byte) bool) {
+		for reader := NewRequestReader(bytes.NewReader(r.input.getUnconsumed())); ; {
+			if arguments, err := reader.ReadRequest(); err != nil || !yield(arguments) {
+				return
+			}
+		}
+	}
 }
 
 // selectList switches to a list from longListPool until the next request, if argumentCount is above maxRetainedArgumentCount.

@@ -40,6 +40,7 @@ type memoryBudget struct {
 	holderCount atomic.Int64
 	// maxRoutedBytes bounds the routedBytes of each pipeline.
 	maxRoutedBytes int
+	sharedPushes   sharedPushTable
 }
 
 // memoryAccount is the part of a memoryBudget that one direction of a connection holds. Any goroutine may load heldBytes.

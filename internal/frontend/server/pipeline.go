@@ -34,6 +34,7 @@ type pipeline struct {
 	routedBytes         int // the router.GetOperationBytes of the requests from firstIncomplete on
 	chargedKeys         command.ChargedKeys
 	bufferedBytes       int
+	sharedBytes         int           // of the unsent shared pushes
 	reservedBytes       int           // the sizes of the values that reads in flight are known to return
 	memory              memoryAccount // bufferedBytes and reservedBytes
 	replyEstimate       int           // a decaying maximum of the sizes of replies to reads
@@ -267,7 +268,7 @@ func (p *pipeline) setBufferedBytesLocked(byteCount int) {
 }
 
 // takeBatch releases sentBytes, the size of the previous batch. It returns the oldest requests if they are
-// complete, as a list of about maxBytes at most. isFinished means that nothing more will be sent.
+// complete, as a list of about maxBytes at most, or one shared push. isFinished means that nothing more will be sent.
 func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchBytes int, isFinished bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -281,7 +282,7 @@ func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchByte
 	first = p.head
 	last := first
 	batchBytes = first.bufferedBytes
-	for last.next != nil && last.next.isComplete && batchBytes+last.next.bufferedBytes <= maxBytes {
+	for last.next != nil && last.next.isComplete && !first.isSharedPush && !last.next.isSharedPush && batchBytes+last.next.bufferedBytes <= maxBytes {
 		last = last.next
 		batchBytes += last.bufferedBytes
 	}
@@ -309,6 +310,11 @@ func (p *pipeline) abortRequests() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.memory.setHeldBytes(0)
+	for r := p.head; r != nil && !p.isAborted; r = r.next {
+		if r.isSharedPush {
+			p.countSharedPushLocked(r, -1)
+		}
+	}
 	p.isAborted = true
 	p.readerWake.Signal()
 	p.writer.Resume()

@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -36,7 +37,15 @@ func (s eventState) GetEventBuffer() *feed.Buffer { return s.feed.GetBuffer() }
 // memorySources shows a memoryBackend as a cluster with one replica.
 type memorySources struct {
 	*memoryBackend
-	isDown atomic.Bool
+	isDown          atomic.Bool
+	filterByteCount atomic.Int64
+}
+
+// Write counts the bytes of the filters that the replica receives, and delays each by a round trip.
+func (s *memorySources) Write(data []byte) (int, error) {
+	s.filterByteCount.Add(int64(len(data)))
+	time.Sleep(2 * time.Millisecond)
+	return len(data), nil
 }
 
 func (*memorySources) ListPartitions() []slotmap.PartitionID { return []slotmap.PartitionID{0} }
@@ -63,7 +72,7 @@ func (s *memorySources) OpenFeed(ctx context.Context, _ config.NodeID, _ slotmap
 	go func() {
 		defer reader.Close()
 		defer func() { _ = output.Close() }()
-		go reader.ReceiveFilters(output)
+		go reader.ReceiveFilters(io.TeeReader(output, s))
 		_ = timer.PollUntil(ctx, time.Millisecond, func() (bool, error) {
 			s.mutex.Lock()
 			s.feed.AddCheckpoint(order.Position{Epoch: 1, Timestamp: s.now})
@@ -205,6 +214,47 @@ func TestSlowSubscriberIsDisconnected(t *testing.T) {
 		t.Fatalf("SlowSubscriberCount is %d, expected 1", count)
 	}
 	waitUntil(t, "the slow subscriber is removed", func() bool { return server.options.PubSub.GetStatistics().SubscriberCount == 1 })
+}
+
+func TestSubscribersShareOneCopyOfALargeMessage(t *testing.T) {
+	options := newTestOptions()
+	options.MaxClientBytes = 8 << 20
+	server, _ := startPubSubServer(t, options)
+	subscribers := make([]rawClient, 20)
+	for index := range subscribers {
+		subscribers[index] = dialRawClient(t, "tcp", server.address)
+		subscribers[index].runUntilMarker("HELLO "+strconv.Itoa(2+index%2), "SUBSCRIBE a marker")
+	}
+	padding, publisher := strings.Repeat("m", 1_000_000), server.connectClient()
+	publisher.runScript("PUBLISH a 1"+padding+" => 20", "PUBLISH a short => 20", "PUBLISH a 2"+padding+" => 20", "PUBLISH marker end => 20")
+	for index, subscriber := range subscribers[1:] {
+		var expected []string
+		for _, message := range []string{"1" + padding, "short", "2" + padding} {
+			expected = append(expected, string(">*"[index%2])+string(encodeCommands("message a " + message)[1:]))
+		}
+		if actual := subscriber.runUntilMarker(); !slices.Equal(actual, expected) {
+			t.Fatalf("subscriber %d got %.40q, expected %.40q", index+1, actual, expected)
+		}
+	}
+	publisher.runScript("CLIENT KILL TYPE pubsub => 20")
+	waitUntil(t, "the messages are released", func() bool { return server.memory.usedBytes.Load() == 0 })
+}
+
+func TestPipelinedSubscriptionsShareOneWait(t *testing.T) {
+	server, sources := startPubSubServer(t, newTestOptions())
+	client := server.connectClient()
+	client.runScript("SUBSCRIBE a => [subscribe a 1]")
+	const patternCount = 400
+	var lines, expected []string
+	for index := range patternCount {
+		pattern := fmt.Sprintf("__keyspace@0__:{%d}*", index)
+		lines, expected = append(lines, "PSUBSCRIBE "+pattern), append(expected, fmt.Sprintf("[psubscribe %s %d]", pattern, index+2))
+	}
+	client.sendCommands(lines...)
+	client.expectReplies(expected...)
+	if filterCount := sources.filterByteCount.Load() / int64(binary.Size(feed.Filter{})); filterCount >= patternCount/2 {
+		t.Errorf("the replica received %d filters for %d patterns, expected fewer than half as many", filterCount, patternCount)
+	}
 }
 
 func TestSubscriptionsAreLimitedByClientMemory(t *testing.T) {

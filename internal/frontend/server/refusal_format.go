@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
@@ -29,10 +30,10 @@ func selectRefusalFormat(spec *registry.Spec, arguments [][]byte) refusalFormat 
 	return refusalFormatPlain
 }
 
-// isBullMQMoveToFinished recognizes, by its 14 keys, the script that records the result of a job.
+// isBullMQMoveToFinished recognizes the script that records the result of a job. It has 12 to 14 keys, by release.
 func isBullMQMoveToFinished(arguments [][]byte) bool {
-	const firstKeyIndex, keyCount = 3, 14
-	if len(arguments) < firstKeyIndex+keyCount || string(arguments[firstKeyIndex-1]) != "14" {
+	const firstKeyIndex, minKeyCount = 3, 12
+	if len(arguments) < firstKeyIndex+minKeyCount || !slices.Contains([]string{"12", "13", "14"}, string(arguments[firstKeyIndex-1])) {
 		return false
 	}
 	keys := arguments[firstKeyIndex:]

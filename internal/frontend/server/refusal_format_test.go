@@ -17,7 +17,8 @@ func TestRefusalOfBullMQResultNamesAConnectionError(t *testing.T) {
 	for _, refusal := range []operation.Reply{operation.ReplyNoQuorum, operation.ReplyOverloaded, operation.ReplyUnknown} {
 		expected := " => " + strings.TrimSpace(string(refusal.Data[1:]))
 		startServerWithReply(t, refusal.Data).connectClient().runScript(
-			moveToFinished+expected+bullMQRetrySuffix, strings.Replace(moveToFinished, ":stalled", ":other", 1)+expected)
+			moveToFinished+expected+bullMQRetrySuffix, strings.Replace(moveToFinished, "14", "13", 1)+expected+bullMQRetrySuffix,
+			strings.Replace(moveToFinished, "14", "11", 1)+expected, strings.Replace(moveToFinished, ":stalled", ":other", 1)+expected)
 	}
 	startServerWithReply(t, []byte("-OVERLOADED seat\r\n")).connectClient().runScript(moveToFinished + " => OVERLOADED seat")
 }

@@ -14,7 +14,7 @@ import (
 // token is refused, so are the pipeline's later ones with a token in its slots. See journal/bugs/resent-pipeline-is-reordered.md.
 
 // pipelineResendingLibraries resend a whole pipeline after a lost reply.
-var pipelineResendingLibraries = []string{"go-redis", "redis-py"}
+var pipelineResendingLibraries = []string{"go-redis", "redis-py", "valkey-py"}
 
 // refusedSlots has the slots of the refused writes of a client's current pipeline. It needs the pipeline's mutex, except for isNonEmpty.
 type refusedSlots struct {

@@ -39,6 +39,7 @@ func TestRefusedWriteStopsLaterWritesOfAResendablePipeline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			requireStoppedWrite(startRefusingServer(t, 1), "go-redis(,go1.25)", "NOQUORUM no majority...")
 			requireStoppedWrite(startSheddingServer(t, "seat"), "redis-py", "OVERLOADED ...")
+			requireStoppedWrite(startRefusingServer(t, 1), "valkey-py", "NOQUORUM no majority...")
 			startRefusingServer(t, 1).connectLibrary("GlideJS").runScript(slices.Concat(formatWrite("held", "NOQUORUM ..."), formatWrite("sold", "...OK..."))...)
 		})
 	}

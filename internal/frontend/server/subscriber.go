@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
@@ -91,13 +92,29 @@ func newSubscribeHandler(kind pubsub.Kind) handler {
 // subscribeByDeadline returns false, without effect, if the node does not receive the events of names by the request's deadline.
 func (s *subscriber) subscribeByDeadline(kind pubsub.Kind, names [][]byte) (isSubscribed bool) {
 	c := s.connection
+	requestPipelinedEvents := sync.OnceFunc(s.requestPipelinedEvents)
 	for deadline := c.getDeadline(); !s.Subscribe(kind, names); c.arrivals.startBacklog(time.Now()) {
+		requestPipelinedEvents()
 		if !c.pipeline.waitUntil(deadline, s.takeRetryLocked) {
 			c.server.options.Logger.Debug("closing a subscriber, since the node cannot follow the events of every partition", "client", c.remoteAddress)
 			return false
 		}
 	}
 	return true
+}
+
+// requestPipelinedEvents lets the subscriptions that directly follow the current one share its wait for the replicas.
+func (s *subscriber) requestPipelinedEvents() {
+	for arguments := range s.connection.requests.PeekRequests() {
+		switch {
+		case isKeyword(arguments[0], "subscribe"):
+			s.RequestEvents(pubsub.KindChannel, arguments[1:])
+		case isKeyword(arguments[0], "psubscribe"):
+			s.RequestEvents(pubsub.KindPattern, arguments[1:])
+		default:
+			return
+		}
+	}
 }
 
 // acknowledgeUnfollowed acknowledges shard channels without subscribing, just before the connection is closed. node-redis
@@ -188,19 +205,25 @@ func (p *pipeline) appendPush(protocol resp.Protocol, array []byte) (isWithinLim
 	if p.isAborted || p.isInputClosed || p.hasDroppedPush {
 		return true
 	}
-	if backlogBytes := p.bufferedBytes + len(array); backlogBytes > maxSubscriberBacklogBytes || !p.memory.canHold(backlogBytes, 1) {
+	if backlogBytes := p.bufferedBytes + p.sharedBytes + len(array); backlogBytes > maxSubscriberBacklogBytes || !p.memory.canHold(backlogBytes, 1) {
 		p.hasDroppedPush = true
 		return false
 	}
-	if p.head == nil || !p.tail.isPush || len(p.tail.reply)+len(array) > maxBatchBytes {
+	isShared := len(array) >= pubsub.MinSharedPushBytes
+	if isShared || p.head == nil || !p.tail.isPush || len(p.tail.reply)+len(array) > maxBatchBytes {
 		r := newRequest(p, resp.RESP2)
-		r.isPush, r.isComplete = true, true
+		r.isPush, r.isSharedPush, r.isComplete = !isShared, isShared, true
 		p.linkLocked(r)
 		if p.bufferReplyLocked(r, 0); p.head == r {
 			p.writer.Resume()
 		}
 	}
 	r := p.tail
+	if isShared {
+		r.protocol, r.reply = protocol, array
+		p.countSharedPushLocked(r, 1)
+		return true
+	}
 	start := len(r.reply)
 	if r.reply = protocol.AppendReply(r.reply, array); protocol == resp.RESP3 {
 		r.reply[start] = pushPrefix

@@ -306,8 +306,8 @@ func (c *connection) submitTransaction() error {
 	if err == nil {
 		err = c.checkKeyPrefix(operation.Payload)
 	}
-	// redis-py never pipelines WATCH, so its caller has had the error.
-	if err == nil && c.transaction.hasFailedWatch() && !c.hasLibraryName("redis-py") {
+	// redis-py and its fork never pipeline WATCH, so their caller has had the error.
+	if err == nil && c.transaction.hasFailedWatch() && !c.hasLibraryName("redis-py") && !c.hasLibraryName("valkey-py") {
 		return errEarlierWatch
 	}
 	if err == nil && !c.refuseIfOverloaded(&operation) {

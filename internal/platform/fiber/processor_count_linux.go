@@ -46,15 +46,17 @@ func readProcessorLimits() string {
 	for line := range strings.Lines(string(memberships)) {
 		_, membership, _ := strings.Cut(strings.TrimSpace(line), ":")
 		controllers, group, _ := strings.Cut(membership, ":")
-		name := "cpu.max"
+		names := []string{"cpu.max"}
 		if slices.Contains(strings.Split(controllers, ","), "cpu") { // cgroup version 1
-			name = "cpu.cfs_quota_us"
+			names = []string{"cpu.cfs_quota_us", "cpu.cfs_period_us"}
 		} else if controllers != "" {
 			continue
 		}
 		for _, directory := range []string{group, "/"} { // A container without a cgroup namespace has its group at the root.
-			quota, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", controllers, directory, name))
-			limits += " " + string(quota)
+			for _, name := range names {
+				value, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", controllers, directory, name))
+				limits += " " + string(value)
+			}
 		}
 	}
 	return limits
