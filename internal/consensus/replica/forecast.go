@@ -150,6 +150,9 @@ func (r *Replica) finishForecast() {
 	conditions, isUnknown := make([][]*transaction.Subtransaction, len(f.pending)), make([]bool, len(f.pending))
 	for index := range f.pending {
 		p := &f.pending[index]
+		if f.pieces[index] != nil {
+			f.pieces[index].MarkForecast()
+		}
 		for _, predecessor := range p.Predecessors {
 			if piece := f.pieces[predecessor]; piece != nil {
 				conditions[index] = appendCondition(conditions[index], piece)

@@ -54,7 +54,7 @@ func (x *Exchange) updateOwnReport() {
 			break
 		}
 		previous := order.Position{Epoch: s.position.Epoch, Timestamp: s.position.Timestamp - 1}
-		isUnevaluated := s.Proposal != nil && s.usesVerdicts && !s.isVoid && !s.wasCandidate && s.GetOwnInput() == nil
+		isUnevaluated := s.Proposal != nil && s.usesVerdicts && !s.isVoid && !s.isForecast && s.GetOwnInput() == nil
 		if (isUnevaluated || index == maxReportedCount) && previous.IsBefore(own.evaluated) {
 			own.evaluated = previous
 		}

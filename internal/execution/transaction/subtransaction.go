@@ -41,7 +41,7 @@ type Subtransaction struct {
 	probedMask uint64
 
 	usesVerdicts, isCertain, isApplied bool
-	wasCandidate                       bool // of a forecast
+	wasCandidate, isForecast           bool // isForecast is set once a forecast has evaluated it.
 	// The own verdict holds if all conditions take effect. deferredAnswers wait for this attempt to be certain (rule V6).
 	conditions      []*Subtransaction
 	deferredAnswers []answer

@@ -60,6 +60,9 @@ func TestRuleV10SlowPartnersCostOnlyThePathFromTheNearestHealthySite(t *testing.
 			if limit := (4+test.hopCount)*oneWayDelay + slack; slowest > limit {
 				t.Errorf("the slowest write takes %v, expected at most %v", slowest, limit)
 			}
+			if counters := p.own.GetNode(4).GetStatus().Counters; counters.EarlyVerdicts < counters.ExecutedPieces*3/4 {
+				t.Errorf("%d of the %d verdicts of site 4 are early, expected three quarters", counters.EarlyVerdicts, counters.ExecutedPieces)
+			}
 			if limit := counts["ExecutedPieces"] / 20; test.slow == nil && counts["RelayedInputs"]+counts["InputQueries"] > limit {
 				t.Errorf("expected at most %d relayed inputs and queries", limit)
 			}
