@@ -97,6 +97,15 @@ func (p *program) locateKeys() {
 		return
 	}
 	p.isLocated = true
+	p.locateRecords()
+	if start := len(p.storageKeys); p.tokenKey != nil {
+		p.storageKeys = rowformat.AppendCompactTokenKey(p.storageKeys, p.tokenKey)
+		p.compactTokenRow.SetKey(p.storageKeys[start:])
+		p.tokenRow.SetKey(p.tokenKey)
+	}
+}
+
+func (p *program) locateRecords() {
 	for index := 0; index < len(p.watches); index += 2 {
 		p.locateKey(p.watches[index])
 	}
@@ -107,11 +116,6 @@ func (p *program) locateKeys() {
 		for key := range iterateInstructionKeys(&p.instructions[index]) {
 			p.locateKey(key)
 		}
-	}
-	if start := len(p.storageKeys); p.tokenKey != nil {
-		p.storageKeys = rowformat.AppendCompactTokenKey(p.storageKeys, p.tokenKey)
-		p.compactTokenRow.SetKey(p.storageKeys[start:])
-		p.tokenRow.SetKey(p.tokenKey)
 	}
 }
 

@@ -18,8 +18,7 @@ type earlyDryRunner struct {
 	isLoopBusy atomic.Bool
 
 	mutex     sync.Mutex
-	dryRunner statemachine.DryRunner
-	payloads  [1][]byte
+	dryRunner *statemachine.SingleDryRunner
 }
 
 func (p *Partition) publishDryRunTime() {
@@ -39,12 +38,9 @@ func (p *Partition) dryRunEarly(submitted *submission) {
 	}
 	defer e.mutex.Unlock()
 	if e.dryRunner == nil {
-		e.dryRunner = p.options.Machine.NewStoreDryRunner()
+		e.dryRunner = p.options.Machine.NewSingleDryRunner()
 	}
-	e.payloads[0] = write.Payload
-	e.dryRunner.PrefetchMemory(e.payloads[:])
-	e.payloads[0] = nil
-	if dryRun := e.dryRunner.DryRunWrite(now, write.Payload); len(dryRun.RewrittenBytes) == 0 && dryRun.ReplyBytes == 0 {
+	if dryRun := e.dryRunner.DryRunWrite(now, write); len(dryRun.RewrittenBytes) == 0 && dryRun.ReplyBytes == 0 {
 		submitted.declareUndeclaredKeys(&dryRun)
 		submitted.hasDryRun = true
 	}

@@ -14,6 +14,7 @@ const maxGroupLength = 32
 type operationGroup struct {
 	admitted      []submission
 	writePayloads [][]byte
+	readKeys      []order.KeyHash // the first of each read
 }
 
 // addToGroup ends the group at a write whose dry run is likely to raise its cost, so that admission sees that at once.
@@ -41,7 +42,13 @@ func (p *Partition) mayTouchLongValues(write *command.Operation) bool {
 func (p *Partition) startGroup() {
 	g := &p.group
 	for index := range g.admitted {
-		p.replica.PrefetchSubmission(g.admitted[index].getSessionID(), g.admitted[index].operation.Keys)
+		admitted := &g.admitted[index].operation
+		if p.replica.PrefetchSubmission(g.admitted[index].getSessionID(), admitted.Keys); admitted.Kind == command.KindRead {
+			g.readKeys = append(g.readKeys, admitted.Keys[:min(len(admitted.Keys), 1)]...)
+		}
+	}
+	if len(g.readKeys) > 1 {
+		p.options.Machine.PrefetchFingerprints(g.readKeys)
 	}
 	if len(g.writePayloads) > 0 {
 		p.getDryRunner().PrefetchMemory(g.writePayloads)
@@ -51,5 +58,5 @@ func (p *Partition) startGroup() {
 	}
 	clear(g.admitted)
 	clear(g.writePayloads)
-	g.admitted, g.writePayloads = g.admitted[:0], g.writePayloads[:0]
+	g.admitted, g.writePayloads, g.readKeys = g.admitted[:0], g.writePayloads[:0], g.readKeys[:0]
 }

@@ -134,6 +134,7 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 			continue
 		}
 		isForwarded, isStreamPaused, heldCount := s.id.getSite() != r.site, isPaused, len(s.proposals)
+		r.prefetchArrivals(s.backlog[:min(len(s.backlog), maxPrefetchedKeys)])
 		for ; len(s.backlog) > 0 && (!isForwarded || budget > 0); s.backlog = s.backlog[1:] {
 			if isForwarded {
 				if isSpread, isSlow := r.spreadPayload(s.backlog[0].payload, r.site); !isSpread {

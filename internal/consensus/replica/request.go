@@ -245,7 +245,6 @@ func (r *Replica) assignAttempt(q *request, s *stream, lead time.Duration) bool 
 	if !ok {
 		return false
 	}
-	r.scheduler.PrefetchOwners(q.Keys[:min(len(q.Keys), prefetchBatchSize)])
 	s.assigned++
 	q.attempt = r.epochs.freeProposals.allocateProposal(s.id)
 	*q.attempt = proposal{

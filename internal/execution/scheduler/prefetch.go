@@ -8,9 +8,12 @@ import (
 // These functions affect only speed. Each loop follows one more pointer; see package cacheline.
 
 // maxPrefetchedKeys bounds the keys whose memory is prefetched together, so that it fits the processor's cache.
-const maxPrefetchedKeys = 64
+const maxPrefetchedKeys = 128
 
-// PrefetchOwners prepares for Enqueue, GetQueue or PrefetchStates.
+// prefetchedQueueBytes is the part of a queue that an insertion or a removal is expected to access.
+const prefetchedQueueBytes = 128
+
+// PrefetchOwners prepares for Enqueue, GetQueue or PrefetchQueues.
 func (s *Scheduler[P]) PrefetchOwners(keys []order.KeyHash) {
 	var burst cacheline.Burst
 	for _, hash := range keys {
@@ -19,44 +22,62 @@ func (s *Scheduler[P]) PrefetchOwners(keys []order.KeyHash) {
 	burst.PrefetchLines()
 }
 
-// PrefetchStates prepares for PrefetchQueues, which must follow a series of calls.
-func (s *Scheduler[P]) PrefetchStates(keys []order.KeyHash) {
-	for _, hash := range keys[:min(len(keys), maxPrefetchedKeys-len(s.prefetchedStates))] {
-		if state := s.findState(s.owners.getBucket(hash), hash); state != nil {
-			cacheline.Prefetch(state)
-			s.prefetchedStates = append(s.prefetchedStates, state)
+// PrefetchQueues follows PrefetchOwners, and prepares for Enqueue on those of keys that have a queue.
+func (s *Scheduler[P]) PrefetchQueues(keys []order.KeyHash) {
+	var burst cacheline.Burst
+	var hashes [maxPrefetchedKeys]order.KeyHash
+	hashCount := 0
+	for index := 0; index < len(keys) && hashCount < len(hashes); index++ {
+		if hash := keys[index]; s.owners.getBucket(hash).stateCount > 0 {
+			hashes[hashCount], hashCount = hash, hashCount+1
+			burst.AddLine(s.states.GetHomeAddress(uint64(hash)))
 		}
 	}
-}
-
-// PrefetchQueues prepares for Enqueue on the keys of PrefetchStates.
-func (s *Scheduler[P]) PrefetchQueues() {
-	for _, state := range s.prefetchedStates {
-		cacheline.PrefetchSlice(state.queue[max(len(state.queue)-maxShiftedLength, 0):])
+	burst.PrefetchLines()
+	states := make([]*keyState, 0, maxPrefetchedKeys)
+	for _, hash := range hashes[:hashCount] {
+		if state := s.states.Find(uint64(hash), nil); state != nil {
+			cacheline.AddObject(&burst, state)
+			states = append(states, state)
+		}
 	}
-	s.prefetchedStates = s.prefetchedStates[:0]
+	burst.PrefetchLines()
+	for _, state := range states {
+		burst.AddRange(cacheline.GetSliceAddress(state.queue[max(len(state.queue)-maxShiftedLength, 0):]), prefetchedQueueBytes)
+	}
+	burst.PrefetchLines()
 }
 
 // PrefetchCandidates prepares for PopCandidate and Dequeue of up to limit proposals.
 func (s *Scheduler[P]) PrefetchCandidates(limit int) {
 	candidates := s.candidates[:min(len(s.candidates), limit)]
+	var burst cacheline.Burst
 	for _, p := range candidates {
-		cacheline.Prefetch(p.Entry)
+		cacheline.AddObject(&burst, p.Entry)
 	}
+	burst.PrefetchLines()
 	for _, p := range candidates {
 		if pending := s.owners.findArrival(p.arrivalNumber); pending != nil {
-			cacheline.Prefetch(pending.proposal)
+			cacheline.AddObject(&burst, pending.proposal)
 		}
-		cacheline.PrefetchSlice(p.keyStates)
+		burst.AddLine(cacheline.GetSliceAddress(p.keyStates))
 	}
+	burst.PrefetchLines()
 	for _, p := range candidates {
 		for _, state := range p.keyStates[:min(len(p.keyStates), maxPrefetchedKeys)] {
-			cacheline.Prefetch(state)
+			cacheline.AddObject(&burst, state)
 		}
 	}
+	burst.PrefetchLines()
 	for _, p := range candidates {
 		for _, state := range p.keyStates[:min(len(p.keyStates), maxPrefetchedKeys)] {
-			cacheline.PrefetchSlice(state.queue)
+			if len(state.queue) > inlineQueueLength {
+				burst.AddRange(cacheline.GetSliceAddress(state.queue), prefetchedQueueBytes)
+			} else { // for dropState
+				burst.AddLine(s.states.GetHomeAddress(uint64(state.hash)))
+				burst.AddLine(cacheline.GetAddress(s.owners.getBucket(state.hash)))
+			}
 		}
 	}
+	burst.PrefetchLines()
 }

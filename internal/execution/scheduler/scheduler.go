@@ -85,8 +85,6 @@ type Scheduler[P any] struct {
 
 	candidates candidateHeap
 	uncleared  []Item // committed, above the frontier, and with early votes
-
-	prefetchedStates []*keyState // between PrefetchStates and PrefetchQueues
 }
 
 // New returns an empty scheduler. Every proposal at or below *frontier must be known, and the scheduler only reads it.

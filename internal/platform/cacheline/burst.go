@@ -38,6 +38,11 @@ func (b *Burst) AddRange(start, size uintptr) {
 	b.AddLine(start + size - 1)
 }
 
+// AddObject adds to b the object that pointer names, without accessing it.
+func AddObject[T any](b *Burst, pointer *T) {
+	b.AddRange(GetAddress(pointer), min(unsafe.Sizeof(*pointer), maxObjectSize))
+}
+
 // PrefetchLines starts to load the remaining lines, and empties b.
 //
 //go:noinline

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 )
 
@@ -59,27 +60,56 @@ func (c *Coder) Finish() error {
 
 // Unsigned codes value as a varint.
 func Unsigned[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
-	if !c.isDecoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
-		return
-	}
-	if c.offset < len(c.buffer) && c.buffer[c.offset] < 0x80 {
+	switch {
+	case !c.isDecoding:
+		c.appendVarint(uint64(*value))
+	case uint(c.offset) < uint(len(c.buffer)) && c.buffer[c.offset] < 0x80:
 		*value = T(c.buffer[c.offset])
 		c.offset++
-		return
+	default:
+		*value = T(c.readVarint(uint64(^T(0))))
 	}
-	decoded, size := decodeVarint(c.GetBytes())
-	if size <= 0 || uint64(T(decoded)) != decoded {
-		c.Fail("truncated or oversized varint")
-		*value = 0
-		return
-	}
-	*value, c.offset = T(decoded), c.offset+size
 }
+
+func (c *Coder) appendVarint(value uint64) {
+	if value < 0x80 {
+		c.buffer = append(c.buffer, byte(value))
+	} else {
+		c.appendLongVarint(value)
+	}
+}
+
+// appendLongVarint is binary.AppendUvarint, without a loop for the four to eight bytes of a time or an incarnation.
+func (c *Coder) appendLongVarint(value uint64) {
+	start, size := len(c.buffer), (bits.Len64(value)+6)/7
+	if size < 4 || size > 8 || start+size > cap(c.buffer) {
+		c.buffer = binary.AppendUvarint(c.buffer, value)
+		return
+	}
+	value = value&0x0fffffff | value<<4&0x0fffffff00000000
+	value = value&0x00003fff00003fff | value<<2&0x3fff00003fff0000
+	value = value&0x007f007f007f007f | value<<1&0x7f007f007f007f00
+	value |= continuationBits >> (8 * (9 - size) & 63)
+	c.buffer = c.buffer[:start+size]
+	binary.LittleEndian.PutUint32(c.buffer[start:], uint32(value))
+	binary.LittleEndian.PutUint32(c.buffer[start+size-4:], uint32(value>>(8*(size-4)&63)))
+}
+
+// readVarint fails, and returns 0, for a value above limit.
+func (c *Coder) readVarint(limit uint64) uint64 {
+	value, size := decodeVarint(c.GetBytes())
+	if size <= 0 || value > limit {
+		c.Fail("truncated or oversized varint")
+		return 0
+	}
+	c.offset += size
+	return value
+}
+
+const continuationBits uint64 = 0x8080808080808080
 
 // decodeVarint is binary.Uvarint, without a branch on the length of up to eight bytes.
 func decodeVarint(input []byte) (value uint64, size int) {
-	const continuationBits = 0x8080808080808080
 	if len(input) < 8 {
 		return binary.Uvarint(input)
 	}
@@ -96,12 +126,19 @@ func decodeVarint(input []byte) (value uint64, size int) {
 
 // Signed codes value as a zigzag varint of its difference from base.
 func Signed[T ~int64](c *Coder, value *T, base T) {
-	difference := int64(*value - base)
-	zigzag := uint64(difference<<1) ^ uint64(difference>>63)
-	Unsigned(c, &zigzag)
-	if c.isDecoding {
-		*value = base + T(int64(zigzag>>1)^-int64(zigzag&1))
+	var zigzag uint64
+	switch {
+	case !c.isDecoding:
+		difference := int64(*value - base)
+		c.appendVarint(uint64(difference<<1) ^ uint64(difference>>63))
+		return
+	case uint(c.offset) < uint(len(c.buffer)) && c.buffer[c.offset] < 0x80:
+		zigzag = uint64(c.buffer[c.offset])
+		c.offset++
+	default:
+		zigzag = c.readVarint(math.MaxUint64)
 	}
+	*value = base + T(int64(zigzag>>1)^-int64(zigzag&1))
 }
 
 // Fixed codes value in eight bytes, which is shorter than a varint for hashes and random identifiers.

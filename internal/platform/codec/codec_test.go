@@ -129,3 +129,15 @@ func TestDecodeVarintEqualsTheLibrary(t *testing.T) {
 		}
 	})
 }
+
+func TestVarintEncodingMatchesTheLibraryAndKeepsSpareCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		for value := rapid.Uint64().Draw(t, "value")*0x9e3779b97f4a7c15 | 1<<63; value > 0; value >>= 1 {
+			actual, expected := bytes.Repeat([]byte{0xaa}, 16), bytes.Repeat([]byte{0xaa}, 16)
+			encoder := NewEncoder(actual[:1])
+			if Unsigned(encoder, &value); len(encoder.GetBytes()) != len(binary.AppendUvarint(expected[:1], value)) || !bytes.Equal(actual, expected) {
+				t.Fatalf("%d leaves the buffer %x, expected %x", value, actual, expected)
+			}
+		}
+	})
+}

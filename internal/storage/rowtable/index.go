@@ -51,7 +51,9 @@ type page struct {
 	rowCount int
 	// matched has the slots whose rows passed MatchesRow since ResetMatches, or is nil. It needs the table's mutex.
 	matched *slotSet
-	_       [16]byte // A page fills one cache line.
+	// lastShift is index.shiftCount after the last removal from the page, or at its creation.
+	lastShift uint64
+	_         [8]byte // A page fills one cache line.
 }
 
 func (t slotTable) getSlot(slotIndex int) slot    { return slot(atomic.LoadUint64(&t[slotIndex])) }
@@ -93,6 +95,8 @@ type index struct {
 	directory []directoryEntry // by the depth highest bits of a tag
 	depth     int
 	pageCount int
+	// shiftCount counts the removals and splits, which move slots.
+	shiftCount uint64
 
 	// Pages past the first are allocated from slabs.
 	slabs      []offheap.Mapping
@@ -156,6 +160,11 @@ func (x *index) getEntry(t tag) *directoryEntry { return &x.directory[t>>(uint(t
 
 func (x *index) getPage(t tag) *page { return x.getEntry(t).page }
 
+func (x *index) recordShift(p *page) {
+	x.shiftCount++
+	p.lastShift = x.shiftCount
+}
+
 func (x *index) getSize() int64 { return int64(x.pageCount) * pageBytes }
 
 // splitPage replaces the page of t by two. It excludes the readers only to publish them.
@@ -173,6 +182,8 @@ func (x *index) splitPage(t tag, lock *spinlock.WriterLock) {
 			half.rowCount++
 		}
 	}
+	x.recordShift(halves[0])
+	x.recordShift(halves[1])
 	directory, depth := x.directory, x.depth
 	if full.depth == depth {
 		directory, depth = make([]directoryEntry, 2*len(directory)), depth+1

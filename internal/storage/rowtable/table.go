@@ -203,7 +203,7 @@ func (t *Table) LoadRows(rows []Write) {
 	})
 }
 
-// visitWrites passes each write to visit with a new search for it, after a prefetch of its row.
+// visitWrites passes each write to visit with a search for it, after a prefetch of its row.
 func (t *Table) visitWrites(writes []Write, visit func(s *search, write *Write)) {
 	searches := &t.searches
 	defer clear(searches[:min(len(writes), prefetchCount)])
@@ -213,9 +213,12 @@ func (t *Table) visitWrites(writes []Write, visit func(s *search, write *Write))
 			searches[offset].isInsertion = group[offset].IsInsertion
 		}
 		t.prefetchRows(searches[:len(group)], true)
+		shiftCount := t.index.shiftCount
 		for offset := range group {
 			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.GetSize()
-			searches[offset].restartProbe()
+			if t.index.getPage(searches[offset].tag).lastShift > shiftCount {
+				searches[offset].restartProbe()
+			}
 			visit(&searches[offset], &group[offset])
 			if t.arena.openedCount != segmentCount || t.evicted.GetSize() != fingerprintBytes {
 				t.reclaimSegments()
@@ -288,6 +291,7 @@ func (t *Table) removeRow(rowTag tag, slotIndex int) {
 	address := p.getSlot(slotIndex).getAddress()
 	t.ExcludeReaders()
 	p.removeSlot(slotIndex)
+	t.index.recordShift(p)
 	t.markDead(address)
 }
 

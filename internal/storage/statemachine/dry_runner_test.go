@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -67,5 +68,29 @@ func TestDryRunCopiesFewLongValues(t *testing.T) {
 	d.overlay.store = counting
 	if d.DryRunWrite(d.position.Timestamp, compileLine(t, line).Payload); counting.copiedBytes == 0 || counting.copiedBytes > 2*rowformat.MaxValueBytes {
 		t.Errorf("the preview copied %d of %d bytes; expected 1 to %d", counting.copiedBytes, keyCount*valueBytes, 2*rowformat.MaxValueBytes)
+	}
+}
+
+func TestKeyProbeSkipsOnlyEmptyDryRuns(t *testing.T) {
+	d, _ := newHookedDriver(t, largeLimits)
+	single, skippedCount, refundCount := d.NewSingleDryRunner(), 0, 0
+	for _, p := range generateProposals(t, rand.New(rand.NewPCG(1, 0)), 1500) {
+		now := p.position.Timestamp
+		expected := d.GetStoreDryRunner().DryRunWrite(now, p.Payload)
+		isSkipped := single.probe.HasEmptyDryRun(&single.runner, now, &p.Operation)
+		if isSkipped && (len(expected.UndeclaredKeys) > 0 || expected.ReplyBytes > 0) {
+			t.Fatalf("the probe skips the dry run %+v of %q", expected, p.Payload)
+		}
+		if isSkipped {
+			skippedCount++
+		} else if p.CostClass == 0 && len(expected.UndeclaredKeys) > 0 {
+			refundCount++
+		}
+		d.Execute(p.position, p.Keys, p.Payload, false)
+		d.Checkpoint(p.position, nil)
+		d.waitUntilApplied()
+	}
+	if skippedCount < 100 || refundCount == 0 {
+		t.Errorf("%d dry runs were skipped and %d found refunds, expected at least 100 and 1", skippedCount, refundCount)
 	}
 }

@@ -7,8 +7,9 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// The index is rebuilt once the entries of dropped segments exceed 1/staleEntryDivisor of the others.
-const staleEntryDivisor = 16
+// The index is rebuilt once the entries of dropped segments exceed 1/staleEntryDivisor of the others. Until then they fit
+// between minLoadEighths and maxLoadEighths, so they take no memory under a steady load.
+const staleEntryDivisor = 4
 
 // DropSegments removes each segment all of whose tokens bound covers, and returns the writes to the manifest.
 func (t *Table) DropSegments(bound rowformat.TokenLifetime) (manifest []Write) {
