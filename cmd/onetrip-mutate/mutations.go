@@ -11,7 +11,7 @@ var mutations = slices.Concat(
 	collectionRowMutations,
 	transferMutations,
 	cutMutations,
-	followMutations,
+	followMutations, changeFeedMutations,
 	upgradeMutations,
 	clientMutations,
 	collectionCommandMutations,

@@ -35,7 +35,7 @@ their previous values.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			// Options treats a zero value as omitted.
-			for _, name := range []string{"topology", "nodes-per-site", "partitions", "base-port", "scheme", "status-interval", "token-retention", "shard-topology", "cache-bytes"} {
+			for _, name := range []string{"topology", "nodes-per-site", "partitions", "base-port", "scheme", "status-interval", "token-retention", "change-retention", "shard-topology", "cache-bytes"} {
 				if flag := command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
 					return fmt.Errorf("%q is not a valid value of --%s", flag.Value, name)
 				}
@@ -69,6 +69,7 @@ their previous values.`,
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(synthesis.Names, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
 	flags.DurationVar(&options.TokenRetention, "token-retention", 0, fmt.Sprintf("how long the result of a write with a token is kept (default %s)", config.DefaultTokenRetention))
+	flags.DurationVar(&options.ChangeRetention, "change-retention", 0, "how long changes stay on disk for onetrip changes, such as 1h (default none)")
 	flags.DurationVar(&maxClockError, "max-clock-error", 0, "turn on local reads with this bound on the error of a wall clock, such as 1ms; 0 turns them off")
 	flags.StringVar((*string)(&options.ShardTopology), "shard-topology", "", "with owners, each shard address is the master of its node's slots, as in Redis Cluster (default handshake)")
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")

@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newRestoreCommand(),
 		newCheckBackupCommand(),
 		newExportCommand(),
+		newChangesCommand(),
 		newImportCommand(),
 		newVersionCommand(),
 	)

@@ -190,6 +190,8 @@ type DataServer interface {
 	ReadPartitionClocks(ctx context.Context, ids []slotmap.PartitionID) (PartitionClocks, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
 	OpenChanges(ctx context.Context, read ChangeRead) (io.Reader, error)
+	GetFeedStatus(ctx context.Context, _ struct{}) (FeedStatus, error)
+	OpenFeed(ctx context.Context, read FeedRead) (io.Reader, error)
 	// WriteRows stores a row stream, and writes a RowWriteResult to output.
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
 	// RunReplays runs replays concurrently, and returns the result of each.
@@ -241,6 +243,8 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("POST /data/cut-lease", AccessAdmin, server.UpdateCutLease),
 		NewJSONRoute("POST /data/barrier", AccessAdmin, server.CreateBarrier),
 		NewJSONRoute("POST /data/clocks", AccessAdmin, server.ReadPartitionClocks),
+		NewJSONRoute("GET /data/feed", AccessAdmin, server.GetFeedStatus),
+		{Pattern: "POST /data/feed", Handler: newStreamHandler(server.OpenFeed)},
 		{Pattern: "POST /data/read", Handler: newStreamHandler(server.OpenRows)},
 		{Pattern: "POST /data/changes", Handler: newStreamHandler(server.OpenChanges)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},

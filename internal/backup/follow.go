@@ -27,8 +27,6 @@ const (
 	changeLeaseInterval    = time.Second
 	followSyncInterval     = 250 * time.Millisecond
 	followProgressInterval = 2 * time.Second
-	// streamIdleTimeout ends a stream of changes, which has five batches a second, so that it continues at another node.
-	streamIdleTimeout = 2 * time.Second
 	// lostChangesTimeout is how long the minority that may still retain a partition's changes is waited for.
 	lostChangesTimeout = 10 * time.Second
 	// followDrainTimeout bounds the wait for the changes that precede a stop.
@@ -220,9 +218,7 @@ func (f *follower) followPartition(read admin.ChangeRead) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		client, failoverCount := c.getCurrentClient()
 		initialPosition, attemptTime := read.After, time.Now()
-		err := runAttempt(f.ctx, client, func(ctx context.Context, client admin.Client, activity io.Writer) error {
-			return f.receiveChanges(ctx, client, activity, &read)
-		})
+		err := f.receiveChanges(f.ctx, client, &read)
 		if _, isLocal := errors.AsType[localError](err); isLocal || isRefusal(err) || f.ctx.Err() != nil {
 			return err
 		}
@@ -241,28 +237,8 @@ func (f *follower) followPartition(read admin.ChangeRead) error {
 }
 
 // receiveChanges appends the batches of one stream, and advances read.After. It returns the error that ends the stream.
-func (f *follower) receiveChanges(ctx context.Context, client admin.Client, activity io.Writer, read *admin.ChangeRead) error {
-	// ReadChanges needs a longer timeout, because a running node may ask every replica before it responds.
-	healthContext, cancelHealth := context.WithTimeoutCause(ctx, streamIdleTimeout, fmt.Errorf("no response for %v", streamIdleTimeout))
-	defer cancelHealth()
-	if err := client.CheckHealth(healthContext); err != nil {
-		return cmp.Or(context.Cause(healthContext), err)
-	}
-	ctx, cancelRequest := context.WithCancelCause(ctx)
-	defer cancelRequest(nil)
-	stream, err := client.ReadChanges(ctx, *read)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = stream.Close() }()
-	idleContext, streamActivity, cancelIdle := admin.WithIdleTimeout(ctx, streamIdleTimeout, fmt.Errorf("no changes for %v", streamIdleTimeout))
-	defer cancelIdle()
-	context.AfterFunc(idleContext, func() { cancelRequest(context.Cause(idleContext)) })
-	for input := io.TeeReader(stream, io.MultiWriter(activity, streamActivity)); ; {
-		encoded, err := changestream.ReadEncodedBatch(input)
-		if err != nil {
-			return err
-		}
+func (f *follower) receiveChanges(ctx context.Context, client admin.Client, read *admin.ChangeRead) error {
+	return receiveFrames(ctx, client, func(ctx context.Context) (io.ReadCloser, error) { return client.ReadChanges(ctx, *read) }, func(encoded []byte) error {
 		batch, err := changestream.DecodeBatch(encoded)
 		if err == nil && batch.UnixOffset != f.cluster.target.UnixOffset {
 			err = errors.New("a step of the wall clocks has changed the Unix time of every deadline")
@@ -277,5 +253,6 @@ func (f *follower) receiveChanges(ctx context.Context, client admin.Client, acti
 			return localError{err}
 		}
 		read.After = batch.Through
-	}
+		return nil
+	})
 }

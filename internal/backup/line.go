@@ -95,6 +95,11 @@ func appendLine(buffer []byte, key rowformat.Key) []byte {
 	} else {
 		buffer = appendMembers(buffer, key)
 	}
+	return append(appendKeyChecksum(append(appendExpiryFields(buffer, key), `,"crc32c":"`...), key), "\"}\n"...)
+}
+
+// appendExpiryFields appends the deadline and the refunds of key, each after a comma.
+func appendExpiryFields(buffer []byte, key rowformat.Key) []byte {
 	if key.DeadlineMilliseconds != 0 {
 		buffer = strconv.AppendInt(append(buffer, `,"expires_at_ms":`...), key.DeadlineMilliseconds, 10)
 	}
@@ -109,7 +114,7 @@ func appendLine(buffer []byte, key rowformat.Key) []byte {
 	if len(key.Refunds) > 0 {
 		buffer = append(buffer, "}]"...)
 	}
-	return append(appendKeyChecksum(append(buffer, `,"crc32c":"`...), key), "\"}\n"...)
+	return buffer
 }
 
 func appendBytesField(buffer []byte, name string, content []byte) []byte {

@@ -20,12 +20,15 @@ type trackedCollection struct {
 	isStaged bool
 	// buffer backs descriptor after saveHandle.
 	buffer []byte
+	// storedEntry, unless nil, is that of the key under which the State has the collection. edits are those since, for the change feed.
+	storedEntry *entry
+	edits       []byte
 }
 
 // trackCollection starts to follow a collection with a stored descriptor, or a new one if that is nil.
 func (x *executor) trackCollection(e *entry, valueType rowformat.ValueType, descriptor []byte) *trackedCollection {
 	t := appendReused(&x.collections.tracked)
-	*t = trackedCollection{entry: e, valueType: valueType, descriptor: descriptor, buffer: t.buffer}
+	*t = trackedCollection{entry: e, valueType: valueType, descriptor: descriptor, buffer: t.buffer, edits: t.edits[:0]}
 	if summary := t.decodeSummary(); summary.HasGarbage() {
 		t.storedGarbageKey = t.buildGarbageKey(summary)
 	}

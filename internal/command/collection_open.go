@@ -66,7 +66,9 @@ func openCollection[C collection.Collection](x *executor, name []byte, valueType
 		return opened, registry.ErrWrongType
 	}
 	if h := e.handle; h == nil || h.valueType != valueType || h.hadValue != e.HasValue {
-		e.handle, err = x.openHandle(e, valueType, e.Value)
+		if e.handle, err = x.openHandle(e, valueType, e.Value); x.events.needsChanges && e.HasValue {
+			e.handle.getCollection().RecordEdits()
+		}
 	}
 	return e.handle.getCollection().(C), err
 }
@@ -104,7 +106,7 @@ func (x *executor) SaveCollection(name []byte) error {
 	if err := x.saveHandle(h, e.tracked); err != nil {
 		return err
 	}
-	if isEmpty {
+	if e.tracked.edits = append(e.tracked.edits, h.getCollection().GetEdits()...); isEmpty {
 		e.reportSavedCollection(h.valueType)
 		e.RemoveValue()
 		e.ReportRemoval()

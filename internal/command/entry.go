@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
+	"github.com/vurelia/onetrip/internal/storage/keychange"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
@@ -23,6 +24,7 @@ type entry struct {
 	storedTombstone  order.Milliseconds
 	storedScriptTime int64
 	isDirty          bool
+	change           changeState
 	// isReportedPresent is HasValue as of the latest event.
 	isReportedPresent bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
@@ -37,7 +39,7 @@ type entry struct {
 }
 
 // markModified schedules the record for commitEntries and invalidates every WATCH of the key.
-func (e *entry) markModified() { e.isDirty, e.WatchMarker = true, nil }
+func (e *entry) markModified() { e.isDirty, e.change.isModified, e.WatchMarker = true, true, nil }
 
 // maxLinearEntries is the size up to which an entrySet is searched without an index.
 const maxLinearEntries = 16
@@ -141,6 +143,7 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 		e.isReportedPresent = e.HasValue
 		if e.Type != rowformat.TypeString && !x.isReading {
 			e.tracked = x.trackCollection(e, e.Type, e.Value)
+			e.tracked.storedEntry = e
 		}
 	}
 	return e
@@ -209,6 +212,7 @@ func (x *executor) commitEntries() {
 		if !e.isDirty {
 			continue
 		}
+		x.recordChange(e, keychange.CauseWrite)
 		x.storeRecord(e)
 		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.Deadline)
 		x.moveExpiryRow(e.row.Key, convertToIndexTime(e.storedTombstone), convertToIndexTime(e.Tombstone))

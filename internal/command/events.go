@@ -27,6 +27,9 @@ var eventClasses = [rowformat.TypeCount]feed.Class{
 type eventRecorder struct {
 	buffer         *feed.Buffer
 	needsKeyEvents bool
+	// If needsChanges, buffer also collects the changes for the change feed, which reads pages from rows.
+	needsChanges bool
+	rows         RowReader
 	// savedName is the event that SaveCollection reports.
 	savedName string
 }
@@ -35,6 +38,7 @@ func (r *eventRecorder) startRecording(state State) {
 	if source, hasEvents := state.(EventState); hasEvents {
 		r.buffer = source.GetEventBuffer()
 		r.needsKeyEvents = r.buffer != nil && r.buffer.Filter != nil
+		r.needsChanges, r.rows = r.buffer != nil && r.buffer.NeedsChanges, state
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/integer"
 	"github.com/vurelia/onetrip/internal/storage/feed"
+	"github.com/vurelia/onetrip/internal/storage/keychange"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -140,9 +141,12 @@ func (x *executor) generateNonce() uint64 {
 func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Milliseconds, isImmediate bool) {
 	if r.IsBound() {
 		if counter := x.loadCounter(r.Counter, 0); counter != nil && counter.Incarnation == r.Incarnation {
+			x.recordCounterChange(counter, keychange.CauseWrite)
 			x.addExactly(counter, r.Amount)
+			x.recordCounterChange(counter, keychange.CauseRefund)
 		}
 	} else if counter := x.loadCounter(r.Counter, refundTime); counter != nil && (isImmediate || counter.Tombstone < refundTime) {
+		x.recordCounterChange(counter, keychange.CauseWrite)
 		if current, isInteger := counter.GetInteger(); isInteger {
 			sum, _ := integer.AddSaturating(current, r.Amount)
 			counter.UpdateInteger(sum)
@@ -150,6 +154,7 @@ func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Millis
 		} else if x.GetClusterVersion() >= 2 {
 			x.addExactly(counter, r.Amount)
 		}
+		x.recordCounterChange(counter, keychange.CauseRefund)
 	}
 }
 

@@ -219,6 +219,7 @@ func (x *executor) applySlotMigrationStep(step *SlotMigrationStep) {
 			break
 		}
 	}
+	x.recordSlotImport(step)
 	x.reply.ClearBuffer()
 	x.reply.WriteConstant(ReplyStepApplied)
 }

@@ -117,7 +117,7 @@ func (n *node) setUpBackup() {
 	})
 	n.dataServer = dataserver.New(dataserver.Dependencies{
 		Self: n.self, Logger: n.logger, Monitor: n.monitor, Router: n.router, ScanLimiter: scanLimiter, Views: n.views, Calls: n.calls,
-		Replicas: n.replicas, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper, RequestOpening: n.upgrader.ForceJoin,
+		Replicas: n.replicas, Changes: n.storage.Changes, SlotOwners: n.slotOwners, Bootstrapper: n.bootstrapper, RequestOpening: n.upgrader.ForceJoin,
 	})
 	n.addRoutes(admin.NewDataRoutes(n.dataServer)...)
 	n.addTask(n.comparator.RunComparisons)

@@ -118,10 +118,17 @@ func (b *Batch) ShiftTimes(offset time.Duration) {
 
 // WriteBatch appends b to a stream.
 func WriteBatch(output io.Writer, b *Batch) error {
-	frame := b.appendEncoding(make([]byte, lengthBytes))
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
-	_, err := output.Write(binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame[lengthBytes:], diskfile.ChecksumTable)))
+	_, err := WriteFrame(output, nil, b.appendEncoding)
 	return err
+}
+
+// WriteFrame is WriteBatch for any encoding. It overwrites buffer, and returns one for the next call.
+func WriteFrame(output io.Writer, buffer []byte, appendEncoding func([]byte) []byte) ([]byte, error) {
+	frame := appendEncoding(append(buffer[:0], make([]byte, lengthBytes)...))
+	binary.BigEndian.PutUint32(frame, uint32(len(frame)-lengthBytes))
+	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame[lengthBytes:], diskfile.ChecksumTable))
+	_, err := output.Write(frame)
+	return frame, err
 }
 
 // ReadEncodedBatch returns the next batch of a stream, for DecodeBatch.

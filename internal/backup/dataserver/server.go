@@ -25,6 +25,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/changestore"
 )
 
 // slotMoveTimeout bounds the wait for a slot that no partition reports as its own.
@@ -32,14 +33,16 @@ const slotMoveTimeout = 10 * time.Second
 
 // Dependencies are the parts of a node that the Server uses.
 type Dependencies struct {
-	Self         config.NodeID
-	Logger       *slog.Logger
-	Monitor      *clock.Monitor
-	Router       *router.Router
-	ScanLimiter  *rate.Limiter
-	Views        *view.Holder
-	Calls        *rpc.Endpoint
-	Replicas     *replicaset.Set
+	Self        config.NodeID
+	Logger      *slog.Logger
+	Monitor     *clock.Monitor
+	Router      *router.Router
+	ScanLimiter *rate.Limiter
+	Views       *view.Holder
+	Calls       *rpc.Endpoint
+	Replicas    *replicaset.Set
+	// Changes is nil without change_retention.
+	Changes      *changestore.Store
 	SlotOwners   *slotowner.Reader
 	Bootstrapper *bootstrap.Service
 	// RequestOpening makes a node open the data of an earlier release without a majority.
@@ -85,6 +88,8 @@ func (s *Server) registerMethods() {
 	addRelayMethod[admin.CutLease, leaseResult](s.Calls, methodRelayCutLease, methodUpdateCutLease)
 	rpc.AddStreamMethod(s.Calls, methodReadRows, s.sendRows)
 	rpc.AddStreamMethod(s.Calls, methodReadChanges, s.sendChanges)
+	rpc.AddStreamMethod(s.Calls, methodReadFeed, s.sendFeed)
+	rpc.AddMethod(s.Calls, methodProbeFeed, s.probeFeed)
 	rpc.AddStreamMethod(s.Calls, methodWriteRows, s.receiveChunk)
 	slotowner.AddMethod(s.Calls, methodRaiseRestorePhase, serveRaiseRestorePhase)
 }

@@ -107,6 +107,9 @@ type Cluster struct {
 	StatusInterval time.Duration
 	// TokenRetention is how long the result of a write with a token is kept.
 	TokenRetention time.Duration
+	// ChangeRetention is how long the change feed stays on disk. It is zero by default, because the feed costs processor time and
+	// disk space. Set it for 'onetrip changes'. See journal/design/change-feed.md.
+	ChangeRetention time.Duration
 	// StaleReadLimit is how long a disconnected site keeps answering STALEGET.
 	StaleReadLimit time.Duration
 	// MaxClockError turns on local reads, which save a round trip. It is zero by default, because a wall clock that is

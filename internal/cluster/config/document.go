@@ -14,6 +14,7 @@ type document struct {
 	PartitionCount       *int        `toml:"partition_count,omitempty" comment:"Number of independently replicated slot ranges. Default: the node count of the largest site. 'onetrip reconfigure' applies a change."`
 	StatusInterval       any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
 	TokenRetention       any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
+	ChangeRetention      any         `toml:"change_retention,omitempty" comment:"How long changes stay on disk for 'onetrip changes'. Unset by default."`
 	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
 	MaxClockError        any         `toml:"max_clock_error,omitempty" comment:"Turns on local reads. Every node's wall clock must be within this of the true time."`
 	DrainDelay           any         `toml:"drain_delay" comment:"How long a stopping node keeps serving after /readyz fails, so that a load balancer can notice."`
@@ -74,6 +75,9 @@ func (c *Cluster) Encode() ([]byte, error) {
 		CertificateDirectory: c.CertificateDirectory,
 		CertificateHosts:     c.CertificateHosts,
 		IsInsecure:           c.IsInsecure,
+	}
+	if c.ChangeRetention != 0 {
+		file.ChangeRetention = c.ChangeRetention.String()
 	}
 	if c.MaxClockError != 0 {
 		file.MaxClockError = c.MaxClockError.String()

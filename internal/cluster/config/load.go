@@ -41,12 +41,13 @@ func parseCluster(content []byte, directory string) (*Cluster, error) {
 		return nil, err
 	}
 	file := document{
-		Scheme:         DefaultScheme,
-		StatusInterval: DefaultStatusInterval.String(),
-		TokenRetention: DefaultTokenRetention.String(),
-		StaleReadLimit: DefaultStaleReadLimit.String(),
-		DrainDelay:     "0s",
-		MaxClockError:  "0s",
+		Scheme:          DefaultScheme,
+		StatusInterval:  DefaultStatusInterval.String(),
+		TokenRetention:  DefaultTokenRetention.String(),
+		StaleReadLimit:  DefaultStaleReadLimit.String(),
+		DrainDelay:      "0s",
+		MaxClockError:   "0s",
+		ChangeRetention: "0s",
 	}
 	var errs errorList
 	assignTable(&errs, "", reflect.ValueOf(&file).Elem(), values)
@@ -79,6 +80,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 	}{
 		{"status_interval", d.StatusInterval, &cluster.StatusInterval},
 		{"token_retention", d.TokenRetention, &cluster.TokenRetention},
+		{"change_retention", d.ChangeRetention, &cluster.ChangeRetention},
 		{"stale_read_limit", d.StaleReadLimit, &cluster.StaleReadLimit},
 		{"max_clock_error", d.MaxClockError, &cluster.MaxClockError},
 		{"drain_delay", d.DrainDelay, &cluster.DrainDelay},

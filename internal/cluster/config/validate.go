@@ -61,6 +61,9 @@ func (c *Cluster) validateSettings(errs *errorList) {
 	if c.TokenRetention < time.Second {
 		errs.addError("token_retention", "%s is below the minimum of 1s", c.TokenRetention)
 	}
+	if c.ChangeRetention != 0 && c.ChangeRetention < time.Second {
+		errs.addError("change_retention", "%s is below the minimum of 1s", c.ChangeRetention)
+	}
 	if c.MaxClockError < 0 || c.MaxClockError > 100*time.Millisecond {
 		errs.addError("max_clock_error", "%s is not between 0s and 100ms", c.MaxClockError)
 	}

@@ -38,6 +38,8 @@ type Collection interface {
 	RemoveAll() error
 	SweepGarbage(slotBudget int) error
 	VerifyPages() error
+	RecordEdits()
+	GetEdits() []byte
 }
 
 // NewCollection returns a collection of valueType that is ready for Open.
@@ -60,11 +62,18 @@ func NewCollection(valueType rowformat.ValueType) Collection {
 
 // base has the methods that all types share. The zero value of each type is ready for Open, and reuses its buffers
 // when it is reopened.
-type base struct{ forest btree.Forest }
+type base struct {
+	forest btree.Forest
+	// If isRecording, edits has each Edit since Open. recorded is a buffer.
+	isRecording bool
+	edits       []byte
+	recorded    Edit
+}
 
 // Open discards unsaved modifications, and loads a descriptor that the same type has saved. An empty descriptor
 // gives an empty collection.
 func (b *base) Open(store btree.Store, descriptor []byte) error {
+	b.isRecording, b.edits = false, b.edits[:0]
 	return b.forest.Open(store, descriptor)
 }
 

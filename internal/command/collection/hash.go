@@ -27,14 +27,14 @@ func (h *Hash) GetValueLength(field []byte) (length int, isFound bool, err error
 // SetValue adds field or replaces its value.
 func (h *Hash) SetValue(field, value []byte) (isAdded bool, err error) {
 	if h.seekMember(field) {
-		return false, h.replaceValue(h.getMemberIndex(), value)
+		return false, h.recordEditIf(h.replaceValue(h.getMemberIndex(), value), EditPutMember, [][]byte{field, value})
 	}
 	err = h.insertEntry(h.getMemberIndex(), buildMemberKey(field), value)
-	return err == nil, err
+	return err == nil, h.recordEditIf(err, EditPutMember, [][]byte{field, value})
 }
 
 // RemoveField removes field, if it exists.
-func (h *Hash) RemoveField(field []byte) (isRemoved bool, err error) { return h.removeFromIndex(field) }
+func (h *Hash) RemoveField(field []byte) (isRemoved bool, err error) { return h.removeMember(field) }
 
 func (h *Hash) visitEntry(entry btree.Entry, needsValues bool, visit func(field, value []byte) bool) bool {
 	var value []byte

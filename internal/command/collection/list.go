@@ -36,7 +36,7 @@ func (l *List) SetElement(index int, element []byte) error {
 	if err := l.seekElement(index); err != nil {
 		return err
 	}
-	return l.replaceValue(l.getTree(), element)
+	return l.recordEditIf(l.replaceValue(l.getTree(), element), EditSetElement, [][]byte{element}, int64(index))
 }
 
 // InsertElement inserts element before index, which may be GetCount().
@@ -45,7 +45,7 @@ func (l *List) InsertElement(index int, element []byte) error {
 		return cmp.Or(l.forest.GetError(), ErrIndexOutOfRange)
 	}
 	l.getTree().SeekRank(index)
-	return l.insertEntry(l.getTree(), btree.Key{}, element)
+	return l.recordEditIf(l.insertEntry(l.getTree(), btree.Key{}, element), EditInsertElement, [][]byte{element}, int64(index))
 }
 
 // PushElement adds element at the end at which direction starts.
@@ -93,6 +93,7 @@ func (l *List) RemoveRange(indexes Range) error {
 	if indexes = indexes.clampTo(l.GetCount()); indexes.GetCount() == 0 {
 		return l.forest.GetError()
 	}
+	l.recordRemoval(indexes)
 	l.getTree().RemoveRange(indexes.Start, indexes.End, nil)
 	return l.SweepGarbage(min(indexes.GetCount(), inlineSweepBudget))
 }

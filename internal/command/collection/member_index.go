@@ -31,6 +31,14 @@ func (b *base) removeFromIndex(member []byte) (isRemoved bool, err error) {
 	return isRemoved, b.forest.GetError()
 }
 
+// removeMember is removeFromIndex for a hash or a set.
+func (b *base) removeMember(member []byte) (isRemoved bool, err error) {
+	if isRemoved, err = b.removeFromIndex(member); isRemoved {
+		b.recordEdit(EditRemoveMember, [][]byte{member})
+	}
+	return isRemoved, err
+}
+
 // maxScanBytes of names and values, plus one entry of the largest size, fit in a reply.
 const maxScanBytes = 1 << 20
 

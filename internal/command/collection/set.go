@@ -20,12 +20,12 @@ func (s *Set) AddMember(member []byte) (isAdded bool, err error) {
 		return false, nil
 	}
 	err = s.insertEntry(s.getMemberIndex(), buildMemberKey(member), nil)
-	return err == nil, err
+	return err == nil, s.recordEditIf(err, EditPutMember, [][]byte{member})
 }
 
 // RemoveMember removes member, if it exists.
 func (s *Set) RemoveMember(member []byte) (isRemoved bool, err error) {
-	return s.removeFromIndex(member)
+	return s.removeMember(member)
 }
 
 func (s *Set) visitEntry(entry btree.Entry, visit func(member []byte) bool) bool {
@@ -48,8 +48,14 @@ func (s *Set) VisitSample(sample Sample, visit func(member []byte) bool) error {
 // PopMembers visits and removes up to count random members. It keeps the member for which visit returns false.
 func (s *Set) PopMembers(seed uint64, count int, visit func(member []byte) bool) error {
 	generator, index := newGenerator(seed), s.getMemberIndex()
+	popMember := func(member []byte) (isPopped bool) {
+		if isPopped = visit(member); isPopped {
+			s.recordEdit(EditRemoveMember, [][]byte{member})
+		}
+		return isPopped
+	}
 	for range min(count, s.GetCount()) {
-		if !index.SeekRank(drawRank(generator, s.GetCount())) || !s.visitEntry(index.GetEntry(), visit) {
+		if !index.SeekRank(drawRank(generator, s.GetCount())) || !s.visitEntry(index.GetEntry(), popMember) {
 			break
 		}
 		index.Remove()

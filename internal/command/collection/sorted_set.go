@@ -109,6 +109,9 @@ func (s *SortedSet) SetScore(member []byte, score float64) (isAdded bool, err er
 		s.reportUnindexedMember()
 	}
 	scores.Insert(key, nil)
+	if s.isRecording {
+		s.recordEdit(EditPutMember, [][]byte{member, NewScoredMember(member, score).Value})
+	}
 	return !isFound, s.forest.GetError()
 }
 
@@ -123,6 +126,7 @@ func (s *SortedSet) RemoveMember(member []byte) (isRemoved bool, err error) {
 	}
 	s.getScoreTree().Remove()
 	s.getMemberIndex().Remove()
+	s.recordEdit(EditRemoveMember, [][]byte{member})
 	return true, s.forest.GetError()
 }
 

@@ -116,6 +116,7 @@ func (s *SortedSet) RemoveRange(ranks Range) error {
 	if ranks = ranks.clampTo(s.GetCount()); ranks.GetCount() == 0 {
 		return s.forest.GetError()
 	}
+	s.recordRemoval(ranks)
 	s.getScoreTree().RemoveRange(ranks.Start, ranks.End, func(removed btree.Entry) {
 		if isRemoved, err := s.removeFromIndex(removed.LoadName()); !isRemoved && err == nil {
 			s.reportUnindexedMember()

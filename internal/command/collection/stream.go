@@ -89,6 +89,7 @@ func (s *Stream) GetHeader() StreamHeader { return s.header }
 // SetHeader creates the stream unless it exists.
 func (s *Stream) SetHeader(header StreamHeader) {
 	s.header, s.exists = header, true
+	s.recordEdit(EditSetHeader, nil, int64(header.LastID.Milliseconds), int64(header.LastID.Sequence), int64(header.MaxDeletedID.Milliseconds), int64(header.MaxDeletedID.Sequence), header.AddedCount)
 	tree := s.getHeaderTree()
 	s.putValue(tree, tree.SeekRank(0), btree.Key{}, encodeValue(s, &s.header, serializeStreamHeader))
 }
@@ -151,6 +152,7 @@ func (s *Stream) AppendLimitedEntry(entry StreamEntry, maxEncodedBytes int) erro
 	if err := s.insertLimitedEntry(tree, s.buildEntryKey(entry.ID), encodeValue(s, &entry.Words, serializeWords), maxEncodedBytes); err != nil {
 		return err
 	}
+	s.recordEdit(EditAppendEntry, entry.Words, int64(entry.ID.Milliseconds), int64(entry.ID.Sequence))
 	s.SetHeader(StreamHeader{entry.ID, s.header.MaxDeletedID, max(s.header.AddedCount, s.header.AddedCount+1)})
 	return s.GetError()
 }
@@ -215,6 +217,7 @@ func (s *Stream) DeleteEntry(id StreamID) bool {
 	_, isFound := s.FindEntry(id)
 	if isFound {
 		s.getEntryTree().Remove()
+		s.recordEdit(EditDeleteEntry, nil, int64(id.Milliseconds), int64(id.Sequence))
 		if s.isModified = true; s.header.MaxDeletedID.IsBefore(id) {
 			s.SetHeader(StreamHeader{s.header.LastID, id, s.header.AddedCount})
 		}
@@ -223,7 +226,12 @@ func (s *Stream) DeleteEntry(id StreamID) bool {
 }
 
 // RemoveRange removes the entries with ranks, in logarithmic time. A long range leaves garbage.
-func (s *Stream) RemoveRange(ranks Range) { s.removeRanks(s.getEntryTree(), ranks) }
+func (s *Stream) RemoveRange(ranks Range) {
+	if removed := ranks.clampTo(s.GetCount()); removed.GetCount() > 0 {
+		s.recordRemoval(removed)
+	}
+	s.removeRanks(s.getEntryTree(), ranks)
+}
 
 func (s *Stream) removeRanks(tree *btree.Tree, ranks Range) {
 	if ranks = ranks.clampTo(tree.GetCount()); ranks.GetCount() > 0 {

@@ -156,12 +156,14 @@ func (s *Stream) PutGroup(g *Group) {
 		s.putRow(g.buildKey(ownerTable, nil), nil)
 	}
 	s.putRow(btree.Key{Name: g.Name}, encodeValue(s, g, serializeGroup))
+	s.recordEdit(EditPutGroup, [][]byte{g.Name}, int64(g.LastID.Milliseconds), int64(g.LastID.Sequence), g.ReadCount)
 }
 
 // RemoveGroup removes g with its consumers and pending entries, in logarithmic time.
 func (s *Stream) RemoveGroup(g *Group) {
 	s.removeRanks(s.getGroupTree(), s.findTables(g.firstTable, tablesPerGroup))
 	s.removeRow(btree.Key{Name: g.Name})
+	s.recordEdit(EditRemoveGroup, [][]byte{g.Name})
 }
 
 func (s *Stream) decodeConsumer(entry btree.Entry) *Consumer {
@@ -196,11 +198,13 @@ func (s *Stream) PutConsumer(g *Group, consumer *Consumer) {
 		s.PutGroup(g)
 	}
 	s.putRow(g.buildKey(consumerTable, consumer.Name), encodeValue(s, consumer, serializeConsumer))
+	s.recordEdit(EditPutConsumer, [][]byte{g.Name, consumer.Name}, consumer.SeenTime, consumer.ActiveTime)
 }
 
 // RemoveConsumer removes a consumer that has no pending entry.
 func (s *Stream) RemoveConsumer(g *Group, consumer *Consumer) {
 	s.removeRow(g.buildKey(consumerTable, consumer.Name))
+	s.recordEdit(EditRemoveConsumer, [][]byte{g.Name, consumer.Name})
 }
 
 // FindPendingRange returns the positions, for GetPendingID, of the pending entries from first through last. They are
@@ -267,6 +271,7 @@ func (s *Stream) FindPending(g *Group, id StreamID) (_ PendingEntry, isFound boo
 
 // PutPending makes id a pending entry of consumer, and of no other consumer of g.
 func (s *Stream) PutPending(g *Group, consumer *Consumer, id StreamID, deliveryTime, deliveryCount int64) {
+	s.recordEdit(EditPutPending, [][]byte{g.Name, consumer.Name}, int64(id.Milliseconds), int64(id.Sequence), deliveryTime, deliveryCount)
 	previous, isFound := s.FindPending(g, id)
 	s.decodedPending = PendingEntry{id, consumer.Name, deliveryTime, deliveryCount, consumer.number}
 	s.putValue(s.getGroupTree(), isFound, s.buildPendingKey(g, 0, id), encodeValue(s, &s.decodedPending, serializePendingEntry))
@@ -285,6 +290,7 @@ func (s *Stream) RemovePending(g *Group, id StreamID) bool {
 	if isFound {
 		s.getGroupTree().Remove()
 		s.removeRow(s.buildPendingKey(g, pending.consumerNumber, id))
+		s.recordEdit(EditRemovePending, [][]byte{g.Name}, int64(id.Milliseconds), int64(id.Sequence))
 	}
 	return isFound
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/storage/changestore"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -65,6 +66,8 @@ type Directory struct {
 	Cache *store.Cache
 	// Waiters is notified of the keys that the machines execute.
 	Waiters waitqueue.Table
+	// Changes is nil without change_retention.
+	Changes *changestore.Store
 	// Log is nil until OpenLog.
 	Log *wal.Log
 
@@ -92,8 +95,10 @@ func Open(cluster *config.Cluster, self config.NodeID, options Options) (*Direct
 	if err := errors.Join(d.checkLayout(describeLayout(cluster, self)), d.GetFileSystem().RemoveAll(filepath.Join(d.Path, deletedName))); err != nil {
 		return nil, err
 	}
-	d.previousPath, err = saveEntry(d.GetFileSystem(), cluster, self)
-	return d, err
+	if d.previousPath, err = saveEntry(d.GetFileSystem(), cluster, self); err != nil {
+		return d, err
+	}
+	return d, d.openChanges(cluster)
 }
 
 // OpenLog replays the log. Like OpenMachine, it replaces damaged files with empty ones.
@@ -144,7 +149,7 @@ func (d *Directory) buildMachineOptions(id placement.PartitionID) statemachine.O
 // replaced has failed with it twice.
 func (d *Directory) OpenMachine(id placement.PartitionID) (opened *statemachine.Machine, checkpoint statemachine.Checkpoint, err error) {
 	openStore := func(directory string) (err error) {
-		opened, checkpoint, err = statemachine.Open(directory, d.buildMachineOptions(id))
+		opened, checkpoint, err = statemachine.OpenWithChanges(directory, d.buildMachineOptions(id), d.Changes)
 		return err
 	}
 	if err = d.openOrReplace(d.GetStoreDirectory(id), openStore); errors.Is(err, store.ErrMalformedRow) {
@@ -236,6 +241,9 @@ func (d *Directory) EraseUnusedLog() error {
 
 // Close follows the closing of all machines.
 func (d *Directory) Close() (err error) {
+	if d.Changes != nil {
+		d.Changes.Close()
+	}
 	if d.Log != nil {
 		err = d.Log.Close()
 	}

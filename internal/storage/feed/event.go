@@ -2,7 +2,10 @@
 // No result of an execution depends on it. See journal/design/pubsub.md.
 package feed
 
-import "github.com/vurelia/onetrip/internal/platform/codec"
+import (
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/keychange"
+)
 
 // Class is the kind of an Event. That of a key event is its character in notify-keyspace-events.
 type Class uint8
@@ -61,15 +64,36 @@ type Buffer struct {
 	// Filter is the union of those of the readers. It is nil if they select no key event.
 	Filter *Filter
 	// HasSlot, unless nil, selects the events that AddEvent keeps.
-	HasSlot     func(slot uint16) bool
-	encoded     []byte
-	summaries   []eventSummary
-	isCommitted bool
+	HasSlot func(slot uint16) bool
+	// NeedsChanges means that the execution calls AddChange.
+	NeedsChanges bool
+	changes      []byte
+	encoded      []byte
+	summaries    []eventSummary
+	isCommitted  bool
+}
+
+// SelectsSlot reports whether the events and changes of slot belong to the execution's partition.
+func (b *Buffer) SelectsSlot(slot uint16) bool { return b.HasSlot == nil || b.HasSlot(slot) }
+
+// AddChange copies change, for the change feed.
+func (b *Buffer) AddChange(change *keychange.Change) {
+	encoder := codec.NewEncoder(b.changes)
+	keychange.SerializeChange(encoder, change)
+	b.changes = encoder.GetBytes()
+}
+
+// GetCommittedChanges returns the sequence of each added change, or nil unless the execution has taken effect.
+func (b *Buffer) GetCommittedChanges() []byte {
+	if !b.isCommitted {
+		return nil
+	}
+	return b.changes
 }
 
 // AddEvent copies event.
 func (b *Buffer) AddEvent(event Event) {
-	if b.HasSlot != nil && !b.HasSlot(event.Slot) {
+	if !b.SelectsSlot(event.Slot) {
 		return
 	}
 	encoder := codec.NewEncoder(b.encoded)
@@ -96,7 +120,7 @@ func (b *Buffer) appendSelected(selected []byte, filter *Filter) []byte {
 // DiscardEvents empties b, which may be nil.
 func (b *Buffer) DiscardEvents() {
 	if b != nil {
-		b.encoded, b.summaries, b.isCommitted = b.encoded[:0], b.summaries[:0], false
+		b.encoded, b.summaries, b.changes, b.isCommitted = b.encoded[:0], b.summaries[:0], b.changes[:0], false
 	}
 }
 

@@ -37,10 +37,12 @@ type Feed struct {
 
 	// CompletePosition, unless zero, limits AddCheckpoint. A suspended proposal executes after the checkpoints have passed it.
 	CompletePosition order.Position
-	highestPosition  order.Position
-	buffer           Buffer
-	isRecording      bool
-	selected         []byte // a buffer
+	// NeedsChanges makes each execution have a Buffer, for the change feed.
+	NeedsChanges    bool
+	highestPosition order.Position
+	buffer          Buffer
+	isRecording     bool
+	selected        []byte // a buffer
 
 	mutex   sync.Mutex
 	readers []*Reader
@@ -63,12 +65,12 @@ func (f *Feed) StartExecution(position order.Position) {
 	if f.highestPosition.IsBefore(position) {
 		f.highestPosition = position
 	}
-	if f.isRecording = f.hasReaders.Load(); f.isRecording {
-		f.buffer.Filter = f.filter.Load()
+	if f.isRecording = f.NeedsChanges || f.hasReaders.Load(); f.isRecording {
+		f.buffer.Filter, f.buffer.NeedsChanges = f.filter.Load(), f.NeedsChanges
 	}
 }
 
-// GetBuffer returns nil outside an execution, and if there is no reader.
+// GetBuffer returns nil outside an execution, and if nothing reads its events or changes.
 func (f *Feed) GetBuffer() *Buffer {
 	if !f.isRecording {
 		return nil
@@ -95,7 +97,7 @@ func (f *Feed) publishEvents(position order.Position) {
 		f.selected = reuseBuffer(f.selected)
 		f.mutex.Unlock()
 	}
-	f.isRecording, f.buffer = false, Buffer{encoded: reuseBuffer(b.encoded), summaries: b.summaries[:0]}
+	f.isRecording, f.buffer = false, Buffer{encoded: reuseBuffer(b.encoded), summaries: b.summaries[:0], changes: reuseBuffer(b.changes)}
 }
 
 func reuseBuffer(buffer []byte) []byte {

@@ -103,6 +103,9 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 		return Checkpoint{}, fmt.Errorf("install snapshot at %v over %v: %w", position, m.checkpoint.Position, ErrPositionPassed)
 	}
 	m.submitBatch()
+	if m.changeWriter != nil {
+		m.changeWriter.SkipTo(staged.header.Position)
+	}
 	installed := make(chan error)
 	m.jobs <- func() {
 		m.failChangeQueues(errRowsReplaced)

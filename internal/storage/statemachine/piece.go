@@ -17,7 +17,7 @@ func (m *Machine) ExecutePiece(position order.Position, keys []order.KeyHash, pa
 	if err != nil {
 		m.stopOnExecutionError(position, err)
 	}
-	if m.feed.FinishExecution(position); result.HasEffect {
+	if m.finishExecution(position, payload); result.HasEffect {
 		m.options.Waiters.NotifyKeys(keys)
 	}
 	return result

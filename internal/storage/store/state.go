@@ -40,6 +40,9 @@ func (s *directoryState) serializeFields(c *codec.Coder) {
 }
 
 func (s *fileStore) writeState(state directoryState) error {
+	if s.options.BeforeFlush != nil {
+		s.options.BeforeFlush()
+	}
 	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formats.StoreState, state.serializeFields)
 	if err == nil {
 		s.state = state

@@ -110,6 +110,8 @@ type Options struct {
 	// IndexPrefix, unless it is 0, is the first byte of the keys that are read by scans. Their rows take no room in
 	// the row table, so a point read of one reaches the disk.
 	IndexPrefix byte
+	// BeforeFlush, unless nil, is called before applied batches become durable, on any goroutine.
+	BeforeFlush func()
 	// manifestPrefix is a second IndexPrefix, which OpenWithTokens sets.
 	manifestPrefix byte
 	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps

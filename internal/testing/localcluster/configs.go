@@ -16,17 +16,18 @@ import (
 // buildConfig returns the nodes' configuration, with paths relative to the data directory.
 func (m *manifest) buildConfig(listed *memberList) *config.Cluster {
 	cluster := &config.Cluster{
-		Name:           "local",
-		Scheme:         m.Scheme,
-		PartitionCount: m.getPartitionCount(listed),
-		StatusInterval: m.StatusInterval,
-		TokenRetention: cmp.Or(m.TokenRetention, config.DefaultTokenRetention),
-		StaleReadLimit: config.DefaultStaleReadLimit,
-		MaxClockError:  m.MaxClockError,
-		DrainDelay:     m.DrainDelay,
-		ShardTopology:  m.ShardTopology,
-		CacheBytes:     m.CacheBytes,
-		FaultFile:      faultFileName,
+		Name:            "local",
+		Scheme:          m.Scheme,
+		PartitionCount:  m.getPartitionCount(listed),
+		StatusInterval:  m.StatusInterval,
+		TokenRetention:  cmp.Or(m.TokenRetention, config.DefaultTokenRetention),
+		StaleReadLimit:  config.DefaultStaleReadLimit,
+		ChangeRetention: m.ChangeRetention,
+		MaxClockError:   m.MaxClockError,
+		DrainDelay:      m.DrainDelay,
+		ShardTopology:   m.ShardTopology,
+		CacheBytes:      m.CacheBytes,
+		FaultFile:       faultFileName,
 	}
 	for index, site := range listed.Sites {
 		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: m.SiteWeights[index]})

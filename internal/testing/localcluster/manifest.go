@@ -52,17 +52,18 @@ type manifest struct {
 	// FirstNodeCount is the node count of the first start, which determines the ports.
 	FirstNodeCount int `json:"first_node_count"`
 	// PartitionCount is 0 for the node count of the largest site.
-	PartitionCount int               `json:"partition_count"`
-	SiteWeights    []float64         `json:"site_weights"`
-	RoundTrips     [][]time.Duration `json:"rtt_ns"`
-	BasePort       int               `json:"base_port"`
-	Scheme         string            `json:"scheme"`
-	StatusInterval time.Duration     `json:"status_interval_ns"`
-	TokenRetention time.Duration     `json:"token_retention_ns,omitempty"`
-	MaxClockError  time.Duration     `json:"max_clock_error_ns,omitempty"`
-	DrainDelay     time.Duration     `json:"drain_delay_ns,omitempty"`
-	CacheBytes     int64             `json:"cache_bytes"`
-	IsSecure       bool              `json:"secure"`
+	PartitionCount  int               `json:"partition_count"`
+	SiteWeights     []float64         `json:"site_weights"`
+	RoundTrips      [][]time.Duration `json:"rtt_ns"`
+	BasePort        int               `json:"base_port"`
+	Scheme          string            `json:"scheme"`
+	StatusInterval  time.Duration     `json:"status_interval_ns"`
+	TokenRetention  time.Duration     `json:"token_retention_ns,omitempty"`
+	ChangeRetention time.Duration     `json:"change_retention_ns,omitempty"`
+	MaxClockError   time.Duration     `json:"max_clock_error_ns,omitempty"`
+	DrainDelay      time.Duration     `json:"drain_delay_ns,omitempty"`
+	CacheBytes      int64             `json:"cache_bytes"`
+	IsSecure        bool              `json:"secure"`
 
 	ShardTopology config.ShardTopology `json:"shard_topology,omitempty"`
 }
@@ -124,6 +125,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	m.Scheme = cmp.Or(options.Scheme, m.Scheme, config.DefaultScheme)
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
 	m.TokenRetention = cmp.Or(options.TokenRetention, m.TokenRetention)
+	m.ChangeRetention = cmp.Or(options.ChangeRetention, m.ChangeRetention)
 	m.MaxClockError = *cmp.Or(options.MaxClockError, &m.MaxClockError)
 	m.ShardTopology = cmp.Or(options.ShardTopology, m.ShardTopology)
 	m.DrainDelay = cmp.Or(options.DrainDelay, m.DrainDelay)

@@ -33,6 +33,8 @@ type Options struct {
 	StatusInterval time.Duration
 	// TokenRetention defaults to config.DefaultTokenRetention.
 	TokenRetention time.Duration
+	// ChangeRetention is that of config.Cluster. With zero, a resumed cluster keeps its value.
+	ChangeRetention time.Duration
 	// MaxClockError is that of config.Cluster. With nil, a resumed cluster keeps its value.
 	MaxClockError *time.Duration
 	// DrainDelay is that of config.Cluster.

@@ -108,7 +108,8 @@ func (c *Cluster) ListMachines(sites ...int) (machines []*Machine) {
 func (c *Cluster) GetConfiguration() *config.Cluster {
 	file := &config.Cluster{
 		Name: "simulated", Scheme: cmp.Or(c.scenario.Scheme, config.DefaultScheme), CacheBytes: cmp.Or(c.scenario.CacheBytes, cacheBytes), MaxClockError: c.scenario.MaxClockError,
-		StatusInterval: config.DefaultStatusInterval, TokenRetention: cmp.Or(c.scenario.TokenRetention, config.DefaultTokenRetention), StaleReadLimit: config.DefaultStaleReadLimit,
+		ChangeRetention: c.scenario.ChangeRetention,
+		StatusInterval:  config.DefaultStatusInterval, TokenRetention: cmp.Or(c.scenario.TokenRetention, config.DefaultTokenRetention), StaleReadLimit: config.DefaultStaleReadLimit,
 		DrainDelay: c.scenario.DrainDelay,
 	}
 	for site, name := range c.scenario.Workload.Topology.Sites {

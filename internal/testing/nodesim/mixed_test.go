@@ -61,6 +61,7 @@ type mixedPlan struct {
 	// HasTimeoutRounds makes each round of faults last 1.2 to 2 s. The recovery then ends near the deadlines of the commands that it delays.
 	HasTimeoutRounds     bool
 	ColdPipelineInterval time.Duration
+	ChangeRetention      time.Duration
 }
 
 func drawMixedPlan(random *rand.Rand) mixedPlan {
@@ -161,7 +162,7 @@ func startMixedRun(t *testing.T, seed uint64, drawPlan func(*rand.Rand) mixedPla
 	}
 	r.procedure = procedure{newCluster(Scenario{
 		Seed: seed, Workload: sites, NodesPerSite: r.plan.NodesPerSite, Scheme: r.plan.Scheme, CacheBytes: r.plan.CacheBytes,
-		MaxClockError: r.plan.MaxClockError, Log: t.Output(),
+		MaxClockError: r.plan.MaxClockError, ChangeRetention: r.plan.ChangeRetention, Log: t.Output(),
 	}, func(err error) { t.Error(err) }), t}
 	t.Cleanup(r.killAll)
 	testutil.RequireNoError(t, r.bootstrapCluster(t.Context()))

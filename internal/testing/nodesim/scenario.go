@@ -36,6 +36,8 @@ type Scenario struct {
 	CacheBytes   int64  // 32 MiB by default
 	// MaxClockError is that of config.Cluster, for the nodes that start afterwards.
 	MaxClockError time.Duration
+	// ChangeRetention is that of config.Cluster, for the nodes that start afterwards.
+	ChangeRetention time.Duration
 	// TokenRetention, unless zero, is that of config.Cluster, for the nodes that start afterwards.
 	TokenRetention time.Duration
 	// DrainDelay is that of config.Cluster. Unless it is zero, the load avoids the nodes that are not ready.

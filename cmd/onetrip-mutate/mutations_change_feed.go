@@ -1,0 +1,20 @@
+package main
+
+// changeFeedMutations breaks rules F1 to F3 in docs/change-feed.md.
+var changeFeedMutations = []mutation{
+	{"rule F1: a batch passes a suspended proposal", "readBlock",
+		"selectLater(r.batch.Through, h.complete)", "selectLater(r.batch.Through, h.checkpoint)",
+		"storage/changestore.TestBatchWaitsForASuspendedProposal"},
+	{"rule F1: a batch spans a gap", "ReadBatch",
+		"index > first && log.segments[index].isRunStart", "index < first",
+		"storage/changestore.TestReadEndsAtAGap"},
+	{"rule F1: a batch skips a damaged block", "readSegment",
+		"len(headers) < blockCount", "false",
+		"storage/changestore.TestDamagedBlockIsNotSkipped"},
+	{"rule F2: the store is durable before the changes", "OpenWithChanges",
+		"options.beforeFlush = writer.Sync", "",
+		"testing/nodesim.TestChangeFeedResumesAfterASnapshotAndAPowerLoss"},
+	{"rule F3: an import precedes its fence", "TryImport",
+		" || o.Fenced.FindRun(slot.First).Version == 0", "",
+		"backup/changefeed.TestImportWaitsForTheFenceOfThePreviousOwner"},
+}
