@@ -10,7 +10,7 @@ mkdir -p "$output_directory"
 cd "$output_directory"
 
 entries=
-for file in runtime/proc.go runtime/rand.go runtime/select.go runtime/time.go context/context.go; do
+for file in runtime/proc.go runtime/rand.go runtime/select.go runtime/time.go runtime/sema.go context/context.go; do
 	cat "$source_directory/$file" >"${file#*/}"
 	entries="$entries${entries:+,}\"$source_directory/$file\":\"$output_directory/${file#*/}\""
 done
@@ -49,6 +49,11 @@ END
 replace_text proc.go '^func retake(now int64) uint32 {' '& if gomaxprocs == 1 { return 0 };'
 replace_text proc.go 'if pp.schedtick%61 == 0 ' '& \&\& gomaxprocs > 1 '
 replace_text proc.go '^func runqput(pp \*p, gp \*g, next bool) {' '& next = next \&\& gp.bubble != nil;'
+# The local and the global run queue form one FIFO queue. An overflow would otherwise reorder it at a point that those goroutines shift.
+replace_text proc.go '^	if t-h < uint32(len(pp.runq)) {' \
+	'if gomaxprocs == 1 \&\& (t-h == uint32(len(pp.runq)) || !sched.runq.empty()) { lock(\&sched.lock); globrunqput(gp); unlock(\&sched.lock); return }; &'
+# A mutex does not enter its starvation mode by real time.
+replace_text sema.go '^func internal_sync_nanotime() int64 {' '& if getg().bubble != nil { return getg().bubble.now };'
 # The race detector does not shuffle the run queue.
 replace_text proc.go '^const randomizeScheduler = raceenabled' 'const randomizeScheduler = false'
 # A context cancels its children in the order of their creation, not of their addresses.

@@ -32,6 +32,8 @@ type Host struct {
 	ClusterVersions version.Range
 	// AuditLogger is the argument of audit.New. It defaults to the node's logger.
 	AuditLogger *slog.Logger
+	// OmitsProcessMetrics keeps the real memory and CPU time out of a simulation's replies.
+	OmitsProcessMetrics bool
 }
 
 // selectMemory keeps the proofs in the process if the machine has no file system in memory.

@@ -93,7 +93,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accesscontrol.Credentials, logger *slog.Logger) (_ *node, err error) {
 	views := &view.Holder{Self: self, ClusterVersion: cmp.Or(host.ClusterVersion, new(version.Active)), ClusterVersions: host.ClusterVersions}
-	n := &node{self: self, views: views, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
+	n := &node{self: self, views: views, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(!host.OmitsProcessMetrics), firstFailure: make(chan error, 1)}
 	n.auditLog = audit.New(cmp.Or(host.AuditLogger, logger))
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, ClusterVersion: views.ClusterVersion}
 	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }

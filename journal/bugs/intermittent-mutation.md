@@ -26,7 +26,7 @@ The mutation now names the watchdog's deterministic test. The other test still r
 
 Twelve mutations name a test of `internal/nodesim`, and four of those tests have latency limits. The runner built them with the stock runtime, on which a seed's schedule differs in each run, and
 [one such mutant](../design/node-simulation.md) had already given three different results. A model that searched for intermittent tests saw no wrong verdict in 279 runs, only 24 of them of those four tests.
-The runner now builds these tests with the overlay of `make simulation`, which replays a seed, with [one known exception](../design/fault-tests.md#a-second-search). `TestOnlyNodeSimulationGetsTheDeterministicRuntime` checks that.
+The runner now builds these tests with the overlay of `make simulation`, which replays a seed, [now without exception](simulation-does-not-replay.md). `TestOnlyNodeSimulationGetsTheDeterministicRuntime` checks that.
 
 ## Four more changes of the coordinator
 

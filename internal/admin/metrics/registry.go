@@ -17,9 +17,11 @@ type Registry struct {
 }
 
 // NewRegistry returns a registry that lacks only a Collector.
-func NewRegistry() *Registry {
+func NewRegistry(hasProcessMetrics bool) *Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	if hasProcessMetrics {
+		registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	}
 	return &Registry{
 		Registry:   registry,
 		Partitions: partition.NewMetrics(registry),

@@ -5,11 +5,13 @@ package nodesim
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"flag"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -23,10 +25,11 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "first seed of each scenario")
-	seedCount   = flag.Uint64("seed-count", 1, "number of seeds of each scenario")
-	seedTimeout = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a simulation fails with the stacks of its goroutines")
-	isInProcess = flag.Bool("in-process", false, "run the one selected simulation in this process, as for a debugger or a profile")
+	firstSeed    = flag.Uint64("seed", 1, "first seed of each scenario")
+	seedCount    = flag.Uint64("seed-count", 1, "number of seeds of each scenario")
+	seedTimeout  = flag.Duration("seed-timeout", 5*time.Minute, "real time after which a simulation fails with the stacks of its goroutines")
+	isInProcess  = flag.Bool("in-process", false, "run the one selected simulation in this process, as for a debugger or a profile")
+	hasRealTimer = flag.Bool("real-timer", false, "with -in-process, wake a goroutine outside the simulation by real time, which must not change the result")
 )
 
 // siteCount is that of the booking workload, which has the delays of ring7.
@@ -71,6 +74,9 @@ func forEachSeed(t *testing.T, body func(t *testing.T, seed uint64)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			if *isInProcess {
+				if *hasRealTimer {
+					go runRealTimer(t.Context())
+				}
 				synctest.Test(t, func(t *testing.T) {
 					go collectGarbage(t.Context())
 					body(t, seed)
@@ -84,9 +90,14 @@ func forEachSeed(t *testing.T, body func(t *testing.T, seed uint64)) {
 }
 
 // runChildProcess runs one seed of a test, and returns its output. One thread is fastest, and keeps the order of goroutines.
-func runChildProcess(t *testing.T, testName string, seed uint64) string {
+func runChildProcess(t *testing.T, testName string, seed uint64, arguments ...string) string {
+	directory := filepath.Join(os.TempDir(), "nodesim-"+rand.Text()) // Unlike that of t.TempDir, its length is constant.
+	testutil.RequireNoError(t, os.Mkdir(directory, 0o700))
+	defer func() { _ = os.RemoveAll(directory) }()
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout="+seedTimeout.String(), "-test.run=^"+testName+"$", "-in-process", fmt.Sprint("-seed=", seed))
-	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off")
+	child.Args = append(child.Args, arguments...)
+	// The child's temporary names follow from its seed. One that another process has taken would cost it another random number.
+	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOTMPDIR="+directory, "TMPDIR="+directory)
 	output, err := child.CombinedOutput()
 	if err != nil || !strings.Contains(string(output), "--- PASS: "+testName) {
 		t.Errorf("the simulation ended with error %v; repeat it with: make simulation SIMULATION_FLAGS='-run %s -seed %d'", err, testName, seed)
@@ -95,6 +106,13 @@ func runChildProcess(t *testing.T, testName string, seed uint64) string {
 		t.Skip("known issue") // A skip inside a bubble leaves its test passing.
 	}
 	return string(output)
+}
+
+// runRealTimer behaves as the runtime's background goroutines do, but often enough to show their effect in every run.
+func runRealTimer(ctx context.Context) {
+	for ctx.Err() == nil {
+		time.Sleep(100 * time.Microsecond)
+	}
 }
 
 // collectGarbage replaces the concurrent collector, which would reorder goroutines by real time.

@@ -86,7 +86,7 @@ func (m *Machine) startProcess(reportFailure func(error)) {
 	m.process = p
 	host := node.Host{
 		FileSystem: m.disk, Memory: m.memory, Clocks: m.clocks, Listen: p.sockets.Listen, Dial: p.sockets.DialContext, WrapMachine: p.processor.wrapMachine,
-		ShouldDropProbe: m.dropsProbes.Load, ClusterVersion: p.clusterVersion, ClusterVersions: m.ClusterVersions,
+		ShouldDropProbe: m.dropsProbes.Load, ClusterVersion: p.clusterVersion, ClusterVersions: m.ClusterVersions, OmitsProcessMetrics: true,
 	}
 	c.processes.Go(func() {
 		defer close(p.exited)

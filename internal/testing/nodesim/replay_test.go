@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"flag"
+	"fmt"
 	"regexp"
 	"sync"
 	"testing"
@@ -20,7 +21,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	var runs sync.WaitGroup
 	for index := range digests {
 		runs.Go(func() {
-			output := runChildProcess(t, "TestSiteRoutesAroundItsKilledNode", *firstSeed)
+			output := runChildProcess(t, "TestSiteRoutesAroundItsKilledNode", *firstSeed, fmt.Sprint("-real-timer=", index == 1))
 			digests[index] = regexp.MustCompile(`trace digest \w+`).FindString(output)
 		})
 	}
