@@ -102,9 +102,6 @@ func (t *Table) hasFingerprint(s *search) bool {
 // IsComplete reports whether the table holds every row, as of the last change.
 func (t *Table) IsComplete() bool { return t.isComplete.Load() }
 
-// HasAllKeys reports whether the table has the row or the fingerprint of every key. Any goroutine may call it.
-func (t *Table) HasAllKeys() bool { return t.hasAllKeys.Load() }
-
 // HasDroppedKeys reports whether the fingerprints outgrew their limit since New or Clear. The table is then only a cache.
 func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
 

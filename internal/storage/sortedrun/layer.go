@@ -100,13 +100,6 @@ func MeasureLayers(layers ...*Layer) (sizes Sizes) {
 	return sizes
 }
 
-// HasFilters reports whether every run of layers in files has a filter, so that few searches for an absent key read a file.
-func HasFilters(layers []*Layer) bool {
-	return !slices.ContainsFunc(layers, func(l *Layer) bool {
-		return slices.ContainsFunc(l.runs, func(r *run) bool { return len(r.getFilter()) == 0 })
-	})
-}
-
 // LimitFilters frees the filters of layers in files, in their order, until their IndexBytes are at most limitBytes or none remains.
 func LimitFilters(layers []*Layer, limitBytes int64) {
 	excessBytes := MeasureLayers(layers...).IndexBytes - limitBytes

@@ -66,7 +66,7 @@ func buildMemoryLayer(stack *MemoryStack, rows []Row) *Layer {
 
 // buildFileLayer ends a file after every rowsPerFile rows, and returns the layer as a restart opens it.
 func buildFileLayer(t testing.TB, d *Directory, rows []Row, rowsPerFile int, from []byte) *Layer {
-	writer, layer := d.NewWriter(int64(1-rowsPerFile%2)*AllFiltered), NewEmptyLayer()
+	writer, layer := d.NewWriter(rowsPerFile%2 == 0), NewEmptyLayer()
 	defer writer.Close()
 	var err error
 	for fileRows := range slices.Chunk(rows, rowsPerFile) {

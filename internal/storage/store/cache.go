@@ -14,8 +14,6 @@ const (
 	defaultCacheBytes = 8 << 20
 	// warmUpTimeout bounds the time for which the Open calls of a node wait for their row tables, in all.
 	warmUpTimeout = 20 * time.Second
-	// filteredWarmUpTimeout replaces it for a store whose filters answer for absent keys meanwhile.
-	filteredWarmUpTimeout = 1500 * time.Millisecond
 )
 
 // Cache is the memory budget of a node's stores, which divide it equally. Memory is allocated only as data arrives.
@@ -72,9 +70,6 @@ func (c *Cache) getTableLimit() int64 {
 	defer c.mutex.Unlock()
 	return c.sizeBytes / int64(max(len(c.stores), 1))
 }
-
-// getOldestFilteredBytes returns the part of an oldest layer that gets filters. Only a warm-up needs them, and Open loads them all.
-func (c *Cache) getOldestFilteredBytes() int64 { return 4 * c.getTableLimit() }
 
 // getUnflushedLimit returns the bytes of one store's layers in memory, which are in the Go heap.
 func (c *Cache) getUnflushedLimit() int64 {

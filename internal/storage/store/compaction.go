@@ -132,11 +132,7 @@ func (m *merge) runMerge() {
 func (m *merge) writeOutput() error {
 	g := m.generation
 	m.inputBytes, m.initialFlushedBytes, m.pacer.stop = sortedrun.MeasureLayers(m.layers...).FileBytes, g.merges.flushedBytes.Load(), g.stop
-	filteredBytes := int64(sortedrun.AllFiltered)
-	if m.includesOldest {
-		filteredBytes = g.store.options.Cache.getOldestFilteredBytes()
-	}
-	writer := g.files.NewWriter(filteredBytes)
+	writer := g.files.NewWriter(!m.includesOldest)
 	defer writer.Close()
 	for inputs := m.layers; len(inputs) > 0; {
 		nextKey, err := m.writeFile(writer, inputs)

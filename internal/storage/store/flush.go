@@ -52,7 +52,7 @@ func (g *generation) flushBatchesLocked() error {
 	for g.getView().fileLayerCount >= maxFileLayerCount && g.hasRunningMerge() {
 		time.Sleep(stallPollInterval)
 	}
-	writer := g.files.NewWriter(sortedrun.AllFiltered)
+	writer := g.files.NewWriter(true)
 	defer writer.Close()
 	var err error
 	merger := sortedrun.NewMerger(layers, nil, nil)

@@ -40,7 +40,7 @@ func (s *fileStore) NewLoader() (Loader, error) {
 	placeholder := []*sortedrun.Layer{sortedrun.NewEmptyLayer()}
 	g.view = newView(placeholder, 1)
 	g.merges.replaceReservation(nil, placeholder)
-	return &fileLoader{generation: g, writer: g.files.NewWriter(s.options.Cache.getOldestFilteredBytes()), filter: fingerprint.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
+	return &fileLoader{generation: g, writer: g.files.NewWriter(false), filter: fingerprint.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
 }
 
 func (l *fileLoader) addFilterKey(key []byte) {

@@ -30,7 +30,7 @@ func (g *generation) migrateFromPebble(flushedBatchCount uint64) (state director
 			_ = g.files.FileSystem.Remove(path) // This only frees the space. The next attempt overwrites the file.
 		}
 	}}
-	writer := files.NewWriter(0)
+	writer := files.NewWriter(false)
 	defer writer.Close()
 	if err := errors.Join(visitPebbleRows(database, writer.AddRow), database.Close()); err != nil {
 		return state, g.store.recordDamage(err)

@@ -76,9 +76,6 @@ func (s *fileStore) updateTableLimit() {
 // chargeFileIndexes follows a change of the layers in files.
 func (s *fileStore) chargeFileIndexes(g *generation) {
 	layers := g.getView().getFileLayers()
-	if s.table.HasAllKeys() {
-		sortedrun.LimitFilters(layers[:min(len(layers), 1)], 0) // Few absent keys reach the oldest layer now.
-	}
 	sortedrun.LimitFilters(layers, max(s.options.Cache.getTableLimit()/2, minFileIndexBytes))
 	if size := sortedrun.MeasureLayers(layers...).IndexBytes; s.fileIndexBytes.Swap(size) != size {
 		s.updateTableLimit()

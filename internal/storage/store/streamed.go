@@ -22,7 +22,7 @@ func (s *fileStore) streamBatch(writes []Write, header []byte, buildValue func(W
 	s.stopOnError(g.flushBatchesLocked())
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	writer, row := g.files.NewWriter(sortedrun.AllFiltered), sortedrun.Row{}
+	writer, row := g.files.NewWriter(true), sortedrun.Row{}
 	defer writer.Close()
 	for _, write := range writes {
 		built := []Write{write}
