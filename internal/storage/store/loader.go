@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/fingerprint"
@@ -119,7 +120,7 @@ func (l *fileLoader) Install() error {
 	previous := s.replaceCurrent(g)
 	s.clearTableLocked()
 	s.table.SetFilter(l.filter)
-	s.startWarmUp(s.stopOnError)
+	s.startWarmUp(time.Time{}, s.stopOnError)
 	g.startMergesLocked()
 	previous.isObsolete.Store(true)
 	previous.stopWorkers()
