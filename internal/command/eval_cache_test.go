@@ -18,6 +18,7 @@ func measureLiveHeap() int {
 }
 
 func TestScriptCacheBoundsItsCompiledScriptsAndKeepsTheirSources(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const scriptCount, maxRetainedBytes = 40, 12 << 20
 	for _, element := range []string{"1,", "a,", "a(),", "a.b,", "-a,", "{},", "a'',", "function()end,", "...,"} {
 		cache, before := new(command.ScriptCache), measureLiveHeap()

@@ -96,6 +96,7 @@ func TestPageOfARunningCluster(t *testing.T) {
 
 // The nodes are stand-ins, since 994 processes are too many for a test. The poller and the schemes are real.
 func TestPageOfALargeCluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const nodesPerSite, restoringPartition, differingPartition = 142, 100, 120
 	ring, err := topology.Load("../../topologies/ring7.json")
 	testutil.RequireNoError(t, err)

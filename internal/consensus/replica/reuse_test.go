@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestBlockIsReusedUnlessOneOfItsProposalsIsListed(t *testing.T) {
@@ -61,6 +62,7 @@ func TestArchiveKeepsOnlyAFrameThatProposalsFill(t *testing.T) {
 }
 
 func TestSteadyStateAllocatesLittleBesideTheFrames(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const roundCount, maxBytesPerWrite = 400, 640
 	c, runLoadedRound := startBookingShare(t)
 	var byteCounts, writeCounts [2]uint64

@@ -57,6 +57,7 @@ func TestFallbackRouteOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) 
 }
 
 func TestOnDemandLinksKeepInvariantsDuringFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	checkRandomFaults(t, true, 3, (*simulation).injectRandomFault)
 }
 

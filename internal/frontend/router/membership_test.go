@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // placePartition makes one node believe that replicaNodes hold the tests' partition. A node that it names
@@ -66,6 +67,7 @@ func TestNodesThatEachNameTheOtherDoNotForwardInLoop(t *testing.T) {
 }
 
 func TestInvariantsHoldWhileNodesDisagreeAboutPlacement(t *testing.T) {
+	testutil.SkipIfShort(t)
 	checkRandomFaults(t, false, nodeCount, func(s *simulation, random *rand.Rand) {
 		s.injectRandomFault(random)
 		if node := s.nodes[random.IntN(nodeCount)]; node.core != nil {

@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The arguments of a queued command are overwritten by the next read, and each buffer size has its own parser path.
 func TestRepliesDoNotDependOnFragmentation(t *testing.T) {
+	testutil.SkipIfShort(t)
 	var commands, expected []string
 	for index, size := range []int{1, 9, 10, 99, 100, 128, 129, 600, 1024, 9999, 10000} {
 		key, first, second := fmt.Sprint("{t}", index), strings.Repeat("a", size), strings.Repeat("b", size)

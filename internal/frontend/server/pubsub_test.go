@@ -145,6 +145,7 @@ func (p clientPair) runLines(isSubscriber bool, lines []string) []string {
 }
 
 func TestPubSubMatchesRedis(t *testing.T) {
+	testutil.SkipIfShort(t)
 	subscriberTemplates := strings.Split("SUBSCRIBE channel,SUBSCRIBE channel channel,PSUBSCRIBE pattern,PSUBSCRIBE pattern pattern,SSUBSCRIBE channel channel,"+
 		"UNSUBSCRIBE,UNSUBSCRIBE channel,PUNSUBSCRIBE,PUNSUBSCRIBE pattern,SUNSUBSCRIBE,SUNSUBSCRIBE channel,SUBSCRIBE,PING,PING a,PING a b,ECHO a,"+
 		"GET a,GET,NOSUCHCOMMAND,CLIENT GETNAME,PUBSUB NUMPAT,MULTI;DISCARD,EXEC", ",")

@@ -121,6 +121,7 @@ func (d *driver) executeInBatches(lines []string, batchLength int) {
 var longValue = strings.Repeat("v", rowformat.MaxValueBytes-1)
 
 func TestOversizedBatchHoldsFewValuesAtOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	d, hooked := newHookedDriver(t, memoryLimits{1, 1 << 20})
 	d.executeInBatches(formatLines("SET {k}%d LONG", streamedValueCount), 8)
 	d.executeOperation(compileLines(t, formatLines("EXPIRE {k}%d 1000", streamedValueCount)...))
@@ -139,6 +140,7 @@ func TestOversizedBatchHoldsFewValuesAtOnce(t *testing.T) {
 }
 
 func TestStreamedBatchEqualsSeparateBatches(t *testing.T) {
+	testutil.SkipIfShort(t)
 	lines := append(formatLines("APPEND {k}%d x", streamedValueCount), "SET {k}0 short", "DEL {k}1", "ONCE t INCR counter", "EXPIRE {k}2 1000")
 	var digests []uint64
 	recordDigest := func(m *Machine) {

@@ -44,6 +44,7 @@ func measureAllocatedBytes(run func()) int {
 
 // The payloads have no time bounds and no checkpoint separates them, as in the replay of a log of release 358d835.
 func TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const valueBytes, maxAllocatedBytes = rowformat.MaxValueBytes - 1<<16, 48 << 20
 	workloads := map[string]struct {
 		repeatCount int

@@ -127,6 +127,7 @@ func checkSegmentDescriptors(t *testing.T, directory string) {
 }
 
 func TestLongLogHoldsFewDescriptorsAndEachIsSynchronous(t *testing.T) {
+	testutil.SkipIfShort(t)
 	directory := t.TempDir()
 	l, _, err := openLog(directory, buildOptions(nil))
 	testutil.RequireNoError(t, err)

@@ -30,6 +30,7 @@ func rotateSegments(l *Log) {
 }
 
 func TestOnlyCopiedSegmentsMakeACopy(t *testing.T) {
+	testutil.SkipIfShort(t)
 	testutil.SkipWithoutBirthTimes(t)
 	copyDirectory := func(t *testing.T, source, destination string) {
 		testutil.RequireNoError(t, os.CopyFS(destination, os.DirFS(source)))

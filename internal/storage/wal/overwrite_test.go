@@ -30,6 +30,7 @@ func overwriteFiles(t *testing.T, source, destination, pattern string, preserves
 }
 
 func TestOverwrittenFilesMakeACopy(t *testing.T) {
+	testutil.SkipIfShort(t)
 	testutil.SkipWithoutBirthTimes(t)
 	for name, test := range map[string]struct {
 		pattern        string

@@ -88,6 +88,7 @@ func TestBurstOnSlowLinksIsSentOnlyOnce(t *testing.T) {
 }
 
 func TestRelayBypassesOneSlowLink(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(knowledge.NewSiteSet(0), knowledge.NewSiteSet(1), limitedBandwidth)
 	_, highest := getLatencies(t, c, submitLargeWrites(t, c, c.GetSites(), 3*time.Second))
@@ -147,6 +148,7 @@ func TestBurstOnSlowLinksDoesNotBlockLaterWrites(t *testing.T) {
 }
 
 func TestReplicaThatStaysBehindBecomesLearner(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const lateSite = knowledge.Site(4)
 	c := startRing(t, synthesis.Leader)
 	others := c.GetSites().Without(lateSite)

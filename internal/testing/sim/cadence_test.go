@@ -69,6 +69,7 @@ func TestLightLoadSendsRarelyAndStaysNearFloor(t *testing.T) {
 }
 
 func TestTrickleOfWritesCostsLittleMoreThanTheIdleInterval(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if result := measureCadence(t, 600, 1, 40*time.Second, 0); result.meanFloors > 1.06 || result.flushesPerSecond > 75 || result.syncsPerSecond > 45 {
 		t.Errorf("the result is %+v; expected at most 1.06 floors, 75 flushes/s and 45 syncs/s", result)
 	}

@@ -6,10 +6,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // Sites 0 and 1 are a majority, so a client's read there needs no recent close of site 2.
 func TestFirstReadAfterIdleTimeDoesNotWaitForFarSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const nearRoundTrip, farRoundTrip = 10 * time.Millisecond, 600 * time.Millisecond
 	roundTrips := [][]time.Duration{{0, nearRoundTrip, farRoundTrip}, {nearRoundTrip, 0, farRoundTrip}, {farRoundTrip, farRoundTrip, 0}}
 	for _, preset := range synthesis.Names {

@@ -41,6 +41,7 @@ func checkSeeds(t *testing.T, firstSeed, seedCount uint64, expectedCounts []stri
 }
 
 func TestTransactionsInFlightAreDecidedWithinASecondOfTheirSitesCrash(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const transactionCount, keyCount = 10_000, 1000
 	p := NewPartitions(Options{RoundTrips: GetRingRoundTrips(7), Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: keyCount}, 3)
