@@ -12,16 +12,16 @@ import (
 )
 
 // A forecast evaluates pending proposals on sets of records, which contain the true record for every outcome of the earlier proposals
-// (rules V3 and V4). It changes no row, and keeps nothing for the next one. A proposal that it cannot bound makes its keys unknown.
+// (rules V3 and V4). It changes no row. A proposal that it cannot bound makes its keys unknown.
 
-// A forecast ends once maxUndeterminedCount and a quarter of its verdicts are undetermined. The later ones probably depend on those.
+// A call evaluates no further proposal once maxUndeterminedCount and a quarter of its verdicts are undetermined. The later ones probably depend on those.
 const maxUndeterminedCount = 16
 
-// Forecaster has the reusable memory of forecasts. The zero value is ready for use.
+// Forecaster has the sets of the current forecast. The zero value is ready for use.
 type Forecaster struct {
 	byHash map[order.KeyHash]*forecastKey
 	keys   []*forecastKey // has reusable elements beyond its length
-	// isEffective has, by index, whether a proposal certainly takes effect (rule 8).
+	// isEffective has, by index in the call, whether a proposal certainly takes effect (rule 8).
 	isEffective []bool
 	payloads    [16][]byte
 
@@ -50,30 +50,39 @@ type proposalOutcomes struct {
 }
 
 // ForecastVerdicts sets the results in pending, which must be in position order, and have each proposal that precedes one of them on a key
-// and that the rows lack. prepareState returns the State for a few consecutive payloads. An error means that the replica must stop.
-func (f *Forecaster) ForecastVerdicts(pending []verdict.Pending, prepareState func(payloads [][]byte) State) error {
+// and that the rows lack. With isContinued it omits those of the calls since the last one without (rule V11).
+// prepareState returns the State for a few consecutive payloads. An error means that the replica must stop.
+func (f *Forecaster) ForecastVerdicts(pending []verdict.Pending, isContinued bool, prepareState func(payloads [][]byte) State) error {
 	if f.byHash == nil {
 		f.byHash = map[order.KeyHash]*forecastKey{}
 	}
-	clear(f.byHash)
-	f.keys, f.isEffective = f.keys[:0], f.isEffective[:0]
+	if f.isEffective = f.isEffective[:0]; !isContinued {
+		clear(f.byHash)
+		f.keys = f.keys[:0]
+	}
 	undeterminedCount := 0
 	for group := range slices.Chunk(pending, len(f.payloads)) {
+		if undeterminedCount > maxUndeterminedCount+len(f.isEffective)/4 {
+			for index := range group {
+				f.markUnknown(group[index].Keys...)
+			}
+			continue
+		}
 		for index := range group {
 			f.payloads[index] = group[index].Payload
 		}
 		state := prepareState(f.payloads[:len(group)])
 		for index := range group {
 			p := &group[index]
+			for keyIndex := 0; isContinued && keyIndex < len(p.LedKeys); keyIndex++ {
+				delete(f.byHash, p.LedKeys[keyIndex])
+			}
 			if err := f.addProposal(state, p); err != nil {
 				return fmt.Errorf("forecast of %v: %w", p.Position, err)
 			}
 			if p.Inputs != nil && p.Verdict == nil {
 				undeterminedCount++
 			}
-		}
-		if undeterminedCount > maxUndeterminedCount+len(f.isEffective)/4 {
-			break
 		}
 	}
 	return nil
@@ -93,8 +102,8 @@ func (f *Forecaster) addProposal(state State, p *verdict.Pending) (err error) {
 		key.isAccessed = false
 	}
 	f.x, f.programKeys, f.accessed, f.isEffective = nil, f.programKeys[:0], f.accessed[:0], append(f.isEffective, isEffective)
-	for index := 0; !isBounded && index < len(p.Keys); index++ {
-		f.markUnknown(p.Keys[index])
+	if !isBounded {
+		f.markUnknown(p.Keys...)
 	}
 	return err
 }
@@ -184,12 +193,14 @@ func (f *Forecaster) addKey(hash order.KeyHash) *forecastKey {
 	return added
 }
 
-func (f *Forecaster) markUnknown(hash order.KeyHash) {
-	key := f.byHash[hash]
-	if key == nil {
-		key = f.addKey(hash)
+func (f *Forecaster) markUnknown(hashes ...order.KeyHash) {
+	for _, hash := range hashes {
+		key := f.byHash[hash]
+		if key == nil {
+			key = f.addKey(hash)
+		}
+		key.isUnknown = true
 	}
-	key.isUnknown = true
 }
 
 // accessKey returns nil if the key is unknown.

@@ -110,8 +110,8 @@ func (b *recordBounds) addAmount(amount int64, isOptional bool) {
 }
 
 // assignValue is a SET without conditions, whose interval has the lower end earliest.
-func (b *recordBounds) assignValue(i *registry.Instruction, earliest order.Milliseconds) {
-	b.mayExist, b.mayBeAbsent, b.isValueKnown, b.value, b.deadline, b.refundCount = true, false, true, i.Words[1], noDeadline, 0
+func (b *recordBounds) assignValue(i *registry.Instruction, value []byte, earliest order.Milliseconds) {
+	b.mayExist, b.mayBeAbsent, b.isValueKnown, b.value, b.deadline, b.refundCount = true, false, true, value, noDeadline, 0
 	b.lower, b.isInteger = integer.ParseCanonical(b.value)
 	if b.upper = b.lower; i.HasOption(registry.OptionExpiry) {
 		b.deadline = earliest + i.Expiry

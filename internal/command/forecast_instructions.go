@@ -22,7 +22,7 @@ func (f *Forecaster) evaluateInstructions() (mayPass, mayFail, isBounded bool) {
 	}
 	for index := range instructions {
 		if check := &instructions[index]; check.Opcode == registry.OpcodeCheck {
-			bounds := f.getInstructionKey(check).getBounds()
+			bounds := f.getInstructionKey(check).current.getBounds()
 			mayHold, mayCheckFail := bounds.evaluateConditions(check)
 			if mayFail = mayFail || mayCheckFail; !mayHold {
 				return false, true, true
@@ -51,18 +51,18 @@ func isForecastableInstruction(i *registry.Instruction) bool {
 }
 
 // getInstructionKey needs an instruction with one key.
-func (f *Forecaster) getInstructionKey(i *registry.Instruction) *keyBounds {
+func (f *Forecaster) getInstructionKey(i *registry.Instruction) *forecastKey {
 	if f.x.program.hasTable {
-		return &f.programKeys[i.KeyIndex].current
+		return f.programKeys[i.KeyIndex]
 	}
-	return &f.programKeys[0].current
+	return f.programKeys[0]
 }
 
 // applyInstruction returns false if the instruction may reply with an error.
 func (f *Forecaster) applyInstruction(i *registry.Instruction) (isBounded bool) {
 	switch earliest := f.x.now.earliest; i.Opcode {
 	case registry.OpcodeIncrement, registry.OpcodeBoundedIncrement:
-		bounds := f.getInstructionKey(i).prepareChange()
+		bounds := f.getInstructionKey(i).current.prepareChange()
 		if !bounds.canAdd(i.Amount) {
 			return false
 		}
@@ -72,24 +72,24 @@ func (f *Forecaster) applyInstruction(i *registry.Instruction) (isBounded bool) 
 		}
 	case registry.OpcodeSet:
 		key := f.getInstructionKey(i)
-		previous, bounds := *key, key.getBounds()
+		previous, bounds := key.current, key.current.getBounds()
 		if mayHold, mayFail := bounds.evaluateConditions(i); mayHold {
-			if key.prepareChange().assignValue(i, earliest); mayFail {
-				key.addRecords(&previous)
+			if key.current.prepareChange().assignValue(i, key.copyBytes(i.Words[1]), earliest); mayFail { // The sets outlast the payload.
+				key.current.addRecords(&previous)
 			}
 		}
 	case registry.OpcodeOnExpire:
-		bounds, counter := f.getInstructionKey(i).prepareChange(), f.programKeys[i.CounterNumber-1].current.prepareChange()
+		bounds, counter := f.getInstructionKey(i).current.prepareChange(), f.programKeys[i.CounterNumber-1].current.prepareChange()
 		if bounds.mayBeAbsent || bounds.refundCount >= rowformat.MaxRefunds || !counter.canAdd(i.Amount) {
 			return false
 		}
 		counter.addAmount(0, false)
 		bounds.refundCount, counter.isIncarnationKnown = bounds.refundCount+1, counter.isIncarnationKnown && counter.incarnation != 0
 	case registry.OpcodeExpire:
-		bounds := f.getInstructionKey(i).prepareChange()
+		bounds := f.getInstructionKey(i).current.prepareChange()
 		bounds.deadline = min(bounds.deadline, earliest+i.Expiry)
 	case registry.OpcodePersist:
-		f.getInstructionKey(i).prepareChange().deadline = noDeadline
+		f.getInstructionKey(i).current.prepareChange().deadline = noDeadline
 	case registry.OpcodeDelete:
 		for _, key := range f.programKeys {
 			if slices.ContainsFunc(i.Words, func(name []byte) bool { return bytes.Equal(name, key.name) }) {

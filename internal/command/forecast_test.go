@@ -134,6 +134,52 @@ func listPending(executed []executedProposal, start int, isKnown func(participan
 	return pending
 }
 
+// requireTrueForecast checks actual, which is the forecast of the last of executed.
+func requireTrueForecast(t *testing.T, seed uint64, actual *verdict.Pending, executed []executedProposal) {
+	t.Helper()
+	expected := &executed[len(executed)-1]
+	if actual.HasAllKeys && !expected.hasAllKeys || actual.Verdict != nil && !bytes.Equal(actual.Verdict, expected.verdicts[0]) {
+		var lines []string
+		for _, p := range executed {
+			lines = append(lines, fmt.Sprintf("%s (void: %t)", p.line, p.isVoid))
+		}
+		t.Fatalf("seed %d: verdict %q and HasAllKeys %t, expected %q and %t, for the last of:\n%s",
+			seed, actual.Verdict, actual.HasAllKeys, expected.verdicts, expected.hasAllKeys, strings.Join(lines, "\n"))
+	}
+}
+
+// Between two calls some members execute, and so do proposals that the forecast never gets.
+func TestContinuedForecastsEqualTheVerdictsOfSerialExecution(t *testing.T) {
+	var determinedCount int
+	for seed := range uint64(*forecastSeedCount) {
+		var forecaster command.Forecaster
+		d, random := newVerdictDatabase(t), bookingGenerator{rand.New(rand.NewPCG(seed, 2))}
+		d.runScript("MSET {b}count0 3 {b}count1 3")
+		executed := d.executeRandomProposals(random, 80)
+		for firstPending, start := 0, 0; start < len(executed); start = max(start, firstPending) {
+			end := min(start+1+random.IntN(3), len(executed))
+			pending := listPending(executed[:end], start, func(index int) bool { return index > 0 && random.IntN(4) > 0 })
+			for index := range pending {
+				p := &pending[index]
+				p.Payload, p.LedKeys = slices.Clone(p.Payload), slices.DeleteFunc(slices.Clone(p.Keys), func(key order.KeyHash) bool {
+					return slices.ContainsFunc(executed[firstPending:start+index], func(earlier executedProposal) bool { return slices.Contains(earlier.Keys, key) })
+				})
+			}
+			testutil.RequireNoError(t, forecaster.ForecastVerdicts(pending, start > 0, func([][]byte) command.State { return executed[firstPending].stateBefore }))
+			for index, actual := range pending {
+				if requireTrueForecast(t, seed, &actual, executed[:start+index+1]); actual.Verdict != nil && firstPending < start {
+					determinedCount++
+				}
+				clear(actual.Payload)
+			}
+			start, firstPending = end, firstPending+random.IntN(end-firstPending+3)
+		}
+	}
+	if determinedCount < *forecastSeedCount {
+		t.Errorf("%d verdicts behind an earlier call are determined, expected at least one for each seed", determinedCount)
+	}
+}
+
 func TestForecastsEqualTheVerdictsOfSerialExecution(t *testing.T) {
 	var forecaster command.Forecaster
 	var determinedCount, subtransactionCount int
@@ -145,21 +191,13 @@ func TestForecastsEqualTheVerdictsOfSerialExecution(t *testing.T) {
 			window, knownShare := executed[:min(start+8, len(executed))], random.Float64()
 			pending := listPending(window, start, func(index int) bool { return random.Float64() < knownShare && (index > 0 || random.IntN(2) == 0) })
 			before := executed[start].stateBefore.Clone()
-			if err := forecaster.ForecastVerdicts(pending, func([][]byte) command.State { return before }); err != nil {
+			if err := forecaster.ForecastVerdicts(pending, false, func([][]byte) command.State { return before }); err != nil {
 				t.Fatalf("seed %d, from proposal %d: %v", seed, start, err)
 			}
 			requireEqualStates(t, before, executed[start].stateBefore)
 			for index, actual := range pending {
-				expected := &window[start+index]
-				if actual.HasAllKeys && !expected.hasAllKeys || actual.Verdict != nil && !bytes.Equal(actual.Verdict, expected.verdicts[0]) {
-					var lines []string
-					for _, p := range window[start : start+index+1] {
-						lines = append(lines, fmt.Sprintf("%s (void: %t)", p.line, p.isVoid))
-					}
-					t.Fatalf("seed %d: verdict %q and HasAllKeys %t, expected %q and %t, for the last of:\n%s",
-						seed, actual.Verdict, actual.HasAllKeys, expected.verdicts, expected.hasAllKeys, strings.Join(lines, "\n"))
-				}
-				if expected.verdicts != nil && index > 0 {
+				requireTrueForecast(t, seed, &actual, window[start:start+index+1])
+				if window[start+index].verdicts != nil && index > 0 {
 					if subtransactionCount++; actual.Verdict != nil {
 						determinedCount++
 					}
@@ -183,7 +221,7 @@ func (d *database) formatForecast(knownCount int, lines ...string) string {
 		knownCount -= index
 		return index == 1 && knownCount >= 0
 	})
-	testutil.RequireNoError(d.t, new(command.Forecaster).ForecastVerdicts(pending, func([][]byte) command.State { return executed[0].stateBefore }))
+	testutil.RequireNoError(d.t, new(command.Forecaster).ForecastVerdicts(pending, false, func([][]byte) command.State { return executed[0].stateBefore }))
 	var letters []byte
 	for _, p := range pending {
 		if decoded, _, err := verdict.SplitInput(p.Verdict); err != nil {
@@ -215,5 +253,23 @@ func TestForecastsAreRefinedByThePartnersVerdicts(t *testing.T) {
 		if actual := d.formatForecast(test.knownCount, test.lines...); actual != test.expected {
 			t.Errorf("%s: verdicts %q, expected %q", test.name, actual, test.expected)
 		}
+	}
+}
+
+// The first call omits the SET, since most verdicts before it are undetermined.
+func TestContinuedForecastKnowsNoKeyOfAnOmittedProposal(t *testing.T) {
+	d := newVerdictDatabase(t)
+	d.runScript("SET {b}count0 1")
+	var executed []executedProposal
+	for _, line := range append(slices.Repeat([]string{"MULTI CHECK {b}count0 GE 1; DECR {b}count0; INCR c"}, 48), "SET {b}seat0 held", "MULTI CHECK {b}seat0 ABSENT; INCR c") {
+		executed = append(executed, d.executeForForecast(line, compileLine(t, line), false))
+	}
+	var forecaster command.Forecaster
+	pending, getState := listPending(executed, 0, func(int) bool { return false }), func([][]byte) command.State { return executed[0].stateBefore }
+	last := len(pending) - 1
+	testutil.RequireNoError(t, forecaster.ForecastVerdicts(pending[:last], false, getState))
+	testutil.RequireNoError(t, forecaster.ForecastVerdicts(pending[last:], true, getState))
+	if pending[last-1].HasAllKeys || pending[last].Verdict != nil {
+		t.Errorf("the SET has HasAllKeys=%t and the last verdict is %q, expected neither", pending[last-1].HasAllKeys, pending[last].Verdict)
 	}
 }

@@ -1,6 +1,6 @@
 # Verdicts of separable transactions
 
-[The safety of transactions](../../docs/transaction-safety.md#verdicts) has the rules V1 to V9. Latencies are mean / p99 in floors.
+[The safety of transactions](../../docs/transaction-safety.md#verdicts) has the rules. V10 has [its own entry](relayed-verdicts.md), and so has [V11](continued-forecasts.md). Latencies are mean / p99 in floors.
 
 ## Problem
 
@@ -42,7 +42,7 @@ Other changes, each by itself:
 A transaction could be visible while an ancestor was undecided in a third partition, where a later request with a slow clock could still precede it. Waiting for the ancestors' verdicts would restore the chain.
 So exchange messages end with a report of the decided position and the missing partners (V9). No message is sent for a report alone: under contention the head of each queue keeps messages flowing.
 
-**A forecast keeps no state.** The prototype kept sums of the pending effects, which each abort, canceled batch and snapshot had to correct. Here each forecast starts from the rows, and refinement is a repetition.
+**A forecast kept no state,** until it could be [continued](continued-forecasts.md). The prototype kept sums of the pending effects, which each abort, canceled batch and snapshot had to correct. Here each forecast starts from the rows, and refinement is a repetition.
 A random test compares it with serial execution: 20,000 seeds passed, and 63% of the verdicts behind a queue were determined in the first 150.
 
 **Pieces keep the whole program.** Each decodes only its own instructions into an executable program, which the lookahead, the dry run, the forecast and the execution all use. The token's fingerprint and the return to rows need the whole one.

@@ -20,7 +20,10 @@ func (q *request) isLarge() bool { return estimateExtraCost(q.Keys, q.Payload) >
 func (w *workList) estimateCost() int {
 	cost := len(w.tasks)
 	for index := range w.tasks {
-		cost += estimateExtraCost(w.tasks[index].keys, w.tasks[index].payload) + len(w.tasks[index].forecast)/2
+		cost += estimateExtraCost(w.tasks[index].keys, w.tasks[index].payload)
+		if forecast := w.tasks[index].forecast; forecast != nil {
+			cost += len(forecast.pending) / 2
+		}
 	}
 	for index := range w.reads {
 		cost += estimateExtraCost(w.reads[index].keys, w.reads[index].payload)

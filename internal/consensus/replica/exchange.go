@@ -64,6 +64,7 @@ func (r *Replica) ReceiveExchange(now Clock, partition slotmap.PartitionID, site
 // restoreExchangeRows follows the restoration of a checkpoint.
 func (r *Replica) restoreExchangeRows() error {
 	r.dropSuspendedProposals()
+	r.transactions.exchange.RepeatForecast()
 	hasInputs, err := r.transactions.exchange.RestoreRows(r.executor.machine.ScanExchangeRows)
 	if err != nil {
 		return err

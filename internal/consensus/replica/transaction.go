@@ -24,8 +24,8 @@ type PieceMachine interface {
 	// AssembleReply finishes a piece whose result had NeedsResults, once inputs has each participant's result.
 	AssembleReply(position order.Position, payload []byte, inputs [][]byte, needsReply bool) []byte
 	// ForecastVerdicts sets the results in pending, which is in position order. It has every proposal that precedes one of its others
-	// on a key and has not executed. No row changes.
-	ForecastVerdicts(pending []verdict.Pending)
+	// on a key and has not executed. With isContinued it omits those of the calls since the last one without. No row changes.
+	ForecastVerdicts(pending []verdict.Pending, isContinued bool)
 
 	// These four depend only on a piece's payload with time bounds, and may be called while a batch runs.
 

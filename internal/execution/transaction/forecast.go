@@ -2,78 +2,92 @@ package transaction
 
 import (
 	"iter"
+	"sort"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// A forecast evaluates its candidates, and again each pending subtransaction before them (rule V4). This file selects the candidates, and
-// delays a forecast until most of its work is new.
+// A forecast usually continues the previous one with the new candidates. A refinement starts again from the rows, and so evaluates each
+// pending subtransaction before its candidates again (rule V4). This file selects the candidates, and bounds the work of refinements.
 
-// smallForecastCount is the number of subtransactions that a forecast may always evaluate again.
-const smallForecastCount = 16
+// smallForecastCount is the number of subtransactions that a refinement may always evaluate again.
+const smallForecastCount = 4
 
-// forecastSchedule describes the last forecast. It does not affect safety.
+// forecastSchedule describes the forecasts since the last refinement. It does not affect safety.
 type forecastSchedule struct {
-	// unfinishedCount is the number of the pending subtransactions that have been a candidate.
-	unfinishedCount int
-	// hasNewInput is set by an input or a finished subtransaction, which may determine a verdict.
-	hasNewInput bool
-	// isUrgent is set once a candidate has got its verdict only when it led its queues, or the forecast has not run.
-	isUrgent bool
-	// isTruncated is set if the replica has declined a candidate. The later ones are then no reason for a forecast.
-	isTruncated bool
+	// unfinishedCount is the number of the pending subtransactions that have ever been a candidate. newCount counts those since that refinement.
+	unfinishedCount, newCount int
+	// cursor is the position of the last subtransaction that was examined.
+	cursor order.Position
+	// lastUndetermined is the position of the last candidate that has got no verdict, or zero. firstChanged is that of the first
+	// subtransaction that has got an input or has finished, or zero.
+	lastUndetermined, firstChanged order.Position
+	// isUrgent is set once such a candidate has got its verdict only when it led its queues. isCanceled means that a forecast has not run.
+	isUrgent, isCanceled bool
+	// isBlocked is set from a candidate that the replica has declined until the next change.
+	isBlocked bool
 }
 
-// ListForecastCandidates returns, in position order, the subtransactions that may publish a verdict although they do not lead their queues.
-// All their earlier proposals are committed or aborted. It returns none unless a forecast is due, and so never twice without a change.
+func (f *forecastSchedule) recordChange(position order.Position) {
+	if f.isBlocked = false; f.firstChanged.Epoch == 0 || position.IsBefore(f.firstChanged) {
+		f.firstChanged = position
+	}
+}
+
+// StartRefinement reports whether the next forecast must start from the rows. ListForecastCandidates then returns the earlier candidates
+// without a verdict too. It never holds twice without a change.
+func (x *Exchange) StartRefinement() bool {
+	f := &x.schedule
+	mayGain := f.firstChanged.Epoch != 0 && f.firstChanged.IsBefore(f.lastUndetermined)
+	if !f.isCanceled && (!mayGain || !f.isUrgent && f.unfinishedCount > smallForecastCount+f.newCount) {
+		return false
+	}
+	*f = forecastSchedule{unfinishedCount: f.unfinishedCount}
+	return true
+}
+
+// ListForecastCandidates returns, in position order, further subtransactions that may publish a verdict although they do not lead their queues.
+// All their earlier proposals are committed or aborted. One at which the caller stops is returned again after the next change.
 func (x *Exchange) ListForecastCandidates() iter.Seq[*Subtransaction] {
 	return func(yield func(*Subtransaction) bool) {
-		if !x.usesVerdicts || !x.isForecastDue(x.host.GetFrontier(), order.MaxTimestamp) {
+		f, ordered := &x.schedule, x.table.listUnfinished()
+		if !x.usesVerdicts || f.isBlocked {
 			return
 		}
-		x.updateOwnReport()
-		decided, fixed := x.ownReport.decided, x.findFixedTimestamp()
-		if !x.isForecastDue(decided, fixed) {
+		ordered = ordered[sort.Search(len(ordered), func(index int) bool { return f.cursor.IsBefore(ordered[index].position) }):]
+		if len(ordered) == 0 || x.host.GetFrontier().IsBefore(ordered[0].position) {
 			return
 		}
-		x.schedule = forecastSchedule{unfinishedCount: x.schedule.unfinishedCount}
-		for s := range x.table.listCandidates(decided, fixed) {
-			if x.schedule.isTruncated = !yield(s); x.schedule.isTruncated {
+		decided, fixed, isReportCurrent := x.host.GetDecidedPosition(), order.MaxTimestamp, false
+		for _, s := range ordered {
+			isCandidate := s.Proposal != nil && s.usesVerdicts && !s.isVoid && s.GetOwnInput() == nil && !s.Proposal.LeadsAllQueues()
+			if isCandidate && !isReportCurrent && !decided.IsBefore(s.position) {
+				x.updateOwnReport()
+				decided, fixed, isReportCurrent = x.ownReport.decided, x.findFixedTimestamp(), true
+			}
+			if decided.IsBefore(s.position) || isCandidate && s.position.Timestamp > fixed {
 				return
 			}
-			if !s.wasCandidate {
-				s.wasCandidate = true
-				x.schedule.unfinishedCount++
+			if isCandidate {
+				if f.isBlocked = !yield(s.Subtransaction); f.isBlocked {
+					return
+				}
+				if !s.wasCandidate {
+					s.wasCandidate, f.unfinishedCount, f.newCount = true, f.unfinishedCount+1, f.newCount+1
+				}
 			}
+			f.cursor = s.position
 		}
 	}
 }
 
-func (x *Exchange) isForecastDue(through order.Position, maxTimestamp order.Timestamp) bool {
-	newCount, schedule := 0, &x.schedule
-	for s := range x.table.listCandidates(through, maxTimestamp) {
-		if !s.wasCandidate {
-			newCount++
-		}
-		if schedule.isUrgent || (newCount > 0 && !schedule.isTruncated || schedule.hasNewInput) && schedule.unfinishedCount <= smallForecastCount+newCount {
-			return true
-		}
-	}
-	return false
-}
-
-// RepeatForecast makes ListForecastCandidates return its last candidates again, since their forecast has not run.
-func (x *Exchange) RepeatForecast() { x.schedule.isUrgent = true }
-
-func (t *subtransactionTable) listCandidates(through order.Position, maxTimestamp order.Timestamp) iter.Seq[*Subtransaction] {
-	return func(yield func(*Subtransaction) bool) {
-		for index, s := range t.listUnfinished() {
-			if index == maxReportedCount || through.IsBefore(s.position) || s.position.Timestamp > maxTimestamp {
-				return
-			}
-			if s.Proposal != nil && s.usesVerdicts && !s.isVoid && s.GetOwnInput() == nil && !s.Proposal.LeadsAllQueues() && !yield(s.Subtransaction) {
-				return
-			}
-		}
+// RecordForecast follows a forecast that has evaluated s, and any PublishVerdict for it.
+func (x *Exchange) RecordForecast(s *Subtransaction) {
+	s.isForecast = true
+	if s.wasCandidate && s.Proposal != nil && !s.isVoid && s.GetOwnInput() == nil && x.schedule.lastUndetermined.IsBefore(s.GetPosition()) {
+		x.schedule.lastUndetermined = s.GetPosition()
 	}
 }
+
+// RepeatForecast makes StartRefinement hold, since a forecast has not run or its rows were replaced.
+func (x *Exchange) RepeatForecast() { x.schedule.isCanceled = true }

@@ -198,8 +198,8 @@ func (x *Exchange) applyAnswer(received *answer) {
 		if !x.deferAnswer(received) {
 			if s.recordAnswer(received) {
 				x.relayNewAnswer(s, received)
+				x.schedule.recordChange(s.GetPosition())
 			}
-			x.schedule.hasNewInput = true
 			x.updateCertainty(s)
 			x.host.ResumeSubtransaction(s)
 		} else if index := s.envelope.findParticipant(received.producer); index >= 0 {
@@ -264,7 +264,7 @@ func (x *Exchange) DropSubtransaction(s *Subtransaction) {
 	}
 	delete(x.table.pending, s.envelope.Attempt)
 	s.Proposal = nil
-	if x.schedule.hasNewInput = true; s.wasCandidate {
+	if x.schedule.recordChange(s.GetPosition()); s.wasCandidate {
 		x.schedule.unfinishedCount--
 	}
 }

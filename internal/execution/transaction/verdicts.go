@@ -57,9 +57,6 @@ func (s *Subtransaction) CanBeConditionOf(later *Subtransaction) bool {
 	return !slices.ContainsFunc(later.envelope.Participants, func(p Participant) bool { return s.envelope.findParticipant(p.Partition) < 0 })
 }
 
-// MarkForecast follows a forecast that has evaluated s, with or without a verdict.
-func (s *Subtransaction) MarkForecast() { s.isForecast = true }
-
 // PublishVerdict publishes a forecast verdict of s, which ListForecastCandidates has returned. It reports false if that is no longer needed.
 // Rule 8 must allow s if all of conditions take effect, and each must satisfy CanBeConditionOf.
 func (x *Exchange) PublishVerdict(s *Subtransaction, encoded []byte, conditions []*Subtransaction) bool {

@@ -135,12 +135,14 @@ func (s *Summary) GetOutcome() Outcome {
 type Pending struct {
 	Position order.Position
 	Keys     []order.KeyHash
+	// LedKeys are those of Keys on which no pending proposal precedes it. A continued forecast must read their rows again (rule V11).
+	LedKeys []order.KeyHash
 	// Payload is nil if the proposal may do anything to its keys, or HasNoEffect is set.
 	Payload     []byte
 	HasNoEffect bool
 	// Inputs are the known ones of a subtransaction, by participant.
 	Inputs [][]byte
-	// Predecessors are the indexes, in the forecast, of the proposals that it names (rule 8). MayBeVoid is set unless all others have taken effect.
+	// Predecessors are the indexes, in the same call, of the proposals that it names (rule 8). MayBeVoid is set unless all others have taken effect.
 	Predecessors []int
 	MayBeVoid    bool
 

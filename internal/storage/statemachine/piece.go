@@ -33,12 +33,12 @@ func (m *Machine) AssembleReply(position order.Position, payload []byte, inputs 
 }
 
 // ForecastVerdicts evaluates pending, which must not be empty, on the latest rows.
-func (m *Machine) ForecastVerdicts(pending []verdict.Pending) {
+func (m *Machine) ForecastVerdicts(pending []verdict.Pending, isContinued bool) {
 	prepareState := func(payloads [][]byte) command.State {
 		m.PrefetchMemory(payloads)
 		return m.beginCommand()
 	}
-	if err := m.forecaster.ForecastVerdicts(pending, prepareState); err != nil {
+	if err := m.forecaster.ForecastVerdicts(pending, isContinued, prepareState); err != nil {
 		m.stopOnExecutionError(pending[0].Position, err)
 	}
 }

@@ -116,9 +116,9 @@ func (m chargedMachine) AssembleReply(position order.Position, payload []byte, i
 	return m.StateMachine.AssembleReply(position, payload, inputs, needsReply)
 }
 
-func (m chargedMachine) ForecastVerdicts(pending []verdict.Pending) {
+func (m chargedMachine) ForecastVerdicts(pending []verdict.Pending, isContinued bool) {
 	m.processor.spendTime(time.Duration(len(pending)) * unfinishedPieceCost)
-	m.StateMachine.ForecastVerdicts(pending)
+	m.StateMachine.ForecastVerdicts(pending, isContinued)
 }
 
 func (m chargedMachine) Read(payload []byte) ([]byte, bool) {

@@ -32,6 +32,8 @@ type machine struct {
 	latePositions []order.Position
 	// appliedInputs has the own input of each piece that was executed before its reply.
 	appliedInputs map[order.Position][]byte
+	// These bound the lengths after the proposals of the current forecast.
+	minLengths, maxLengths map[Key]int
 	// These cover the writes that were executed since the start or the last snapshot.
 	highestPosition, lastGlobalPosition order.Position
 }

@@ -19,7 +19,7 @@ var transactionCounts = []string{
 }
 
 // verdictCounts adds those that need separable transactions.
-var verdictCounts = append([]string{"EarlyVerdicts", "ForecastProposals", "DeferredReplies", "LateAssemblies", "RowFallbacks"}, transactionCounts...)
+var verdictCounts = append([]string{"EarlyVerdicts", "ForecastProposals", "ContinuedForecasts", "DeferredReplies", "LateAssemblies", "RowFallbacks"}, transactionCounts...)
 
 func TestTransactionSeeds(t *testing.T) { checkSeeds(t, FirstTransactionSeed, 80, transactionCounts) }
 

@@ -178,6 +178,23 @@ func TestRuleV6PartnerWaitsForTheConditionsOfAVerdict(t *testing.T) {
 	testutil.RequireNoError(t, p.CheckConvergence())
 }
 
+// Each write follows a cart that is void, and that an earlier task of the forecast may have evaluated. The state machine checks the bounds for the next cart.
+func TestRuleV11WriteBehindAMemberOfAnEarlierTaskMayBeVoid(t *testing.T) {
+	p := startSeparablePartitions(t, 2)
+	p.SiteLink.Delay = 10 * time.Millisecond
+	for index := range 40 {
+		session := uint64(1 + index)
+		p.Submit(0, 1, map[slotmap.PartitionID]Command{0: {Session: session, Keys: []Key{Key(8 + index), 0}}, 1: {Keys: []Key{1}, UndeclaredKeys: []Key{2}}})
+		p.runFor(time.Duration(index) * time.Millisecond)
+		p.own.GetNode(0).Submit(Command{Session: session, Keys: []Key{0}})
+		p.submitCart(0, 0, 0, 0, 1)
+	}
+	testutil.RequireNoError(t, p.CheckConvergence())
+	if p.own.GetCounts()["ContinuedForecasts"] == 0 {
+		t.Error("no forecast was continued")
+	}
+}
+
 // Partition 1 refuses the second cart of a pipeline. A later cart is submitted before that refusal, and a write after another.
 func TestRefusedCartDelaysNoLaterOneOnItsConnection(t *testing.T) {
 	p := startSeparablePartitions(t, 2)

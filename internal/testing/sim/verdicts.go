@@ -132,37 +132,46 @@ type lengthForecast struct {
 }
 
 // ForecastVerdicts implements replica.PieceMachine. It records the bounds that pending gives, which executeSubtransaction checks.
-func (m *machine) ForecastVerdicts(pending []verdict.Pending) {
-	m.checkAccess()
-	certainCounts, possibleCounts, isEffective := map[Key]int{}, map[Key]int{}, make([]bool, len(pending))
+func (m *machine) ForecastVerdicts(pending []verdict.Pending, isContinued bool) {
+	if m.checkAccess(); isContinued {
+		m.node.cluster.counts["ContinuedForecasts"]++
+	} else {
+		m.minLengths, m.maxLengths = map[Key]int{}, map[Key]int{}
+	}
+	isEffective := make([]bool, len(pending))
 	for index := range pending {
 		p := &pending[index]
+		for _, key := range p.Keys {
+			if _, isKnown := m.minLengths[key]; key < Key(len(m.lengths)) && (!isKnown || slices.Contains(p.LedKeys, key)) {
+				m.minLengths[key], m.maxLengths[key] = m.lengths[key], m.lengths[key]
+			}
+		}
 		operation := m.history.getOperation(p.Payload)
 		p.HasAllKeys = p.Payload != nil && len(operation.UndeclaredKeys) == 0
 		isEffective[index] = p.HasAllKeys && !p.MayBeVoid && !slices.ContainsFunc(p.Predecessors, func(other int) bool { return !isEffective[other] })
 		if p.Inputs != nil {
-			isEffective[index] = p.HasAllKeys && m.UsesVerdicts(p.Payload) && m.forecastSubtransaction(p, operation, certainCounts, possibleCounts) && isEffective[index]
+			isEffective[index] = p.HasAllKeys && m.UsesVerdicts(p.Payload) && m.forecastSubtransaction(p, operation) && isEffective[index]
 		}
 		for _, key := range p.Keys {
 			if !p.HasNoEffect && !operation.IsRead {
-				possibleCounts[key]++
+				m.maxLengths[key]++
 			}
 			if isEffective[index] && !operation.IsRead && slices.Contains(operation.Keys, key) {
-				certainCounts[key]++
+				m.minLengths[key]++
 			}
 		}
 	}
 }
 
 // forecastSubtransaction reports whether all verdicts are known, and pass.
-func (m *machine) forecastSubtransaction(p *verdict.Pending, operation *Operation, certainCounts, possibleCounts map[Key]int) bool {
+func (m *machine) forecastSubtransaction(p *verdict.Pending, operation *Operation) bool {
 	own := operation.buildVerdict(false)
 	if own.Outcome != verdict.Passes {
 		return false
 	}
 	p.Verdict = own.AppendTo(nil)
 	for _, key := range operation.Keys {
-		forecast := lengthForecast{p.Position, key, m.lengths[key] + certainCounts[key], m.lengths[key] + possibleCounts[key]}
+		forecast := lengthForecast{p.Position, key, m.minLengths[key], m.maxLengths[key]}
 		if !slices.Contains(operation.forecasts, forecast) {
 			operation.forecasts = append(operation.forecasts, forecast)
 		}

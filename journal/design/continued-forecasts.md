@@ -1,0 +1,32 @@
+# Continued forecasts
+
+## Problem
+
+Each forecast started from the rows, and so evaluated every pending ancestor again. On 35 machines that was 7.4 proposals for each early verdict, and in a profile a sixth of a piece's CPU.
+The cost grew with the wait for partners, which is when a node has the least to spare. It also canceled the gain of fewer exchange messages.
+
+## Design
+
+A set of records describes a position in its key's order, so nothing needs to correct it later. It only gets wider than necessary. [Rule V11](../../docs/transaction-safety.md#verdicts) therefore keeps the sets,
+and the replica passes only the new members. It names the keys on which a member leads, and those are read again.
+
+| Case | Choice |
+| --- | --- |
+| A new candidate | Is evaluated in the next batch. Before, it waited until half of the work was new |
+| A verdict is undetermined, and an earlier piece has got an input | A *refinement* starts from the rows. It waits until as many candidates are new as are pending, or until such a piece leads its queues |
+| Eight times the members of the first task | The forecast starts again, which bounds its memory and the width of a hot counter's interval |
+| The search for ancestors | Adds only the direct predecessor on each key, and stops at a member. The search for candidates continues at a cursor |
+
+## Results
+
+Node simulator, one seed. The links inside a site have a delay, which stands for the polls and batches of a busy node.
+
+| Case | Proposals evaluated a second, before; after | Wait for order in ms |
+| --- | --- | --- |
+| 3 x 5 nodes, 16,000 writes a second, half of the holds in carts, 8 ms | 2,898; 1,385, for 750 early verdicts | 35; 35 |
+| Two shows that sell out, 12,000 carts a second, 3 ms | 19,600; 18,700 | 11; 9 |
+
+## Wrong guess
+
+I expected the old schedule to amplify a partner's delay, since a longer wait postponed the next forecast. Removing it changed the wait for order by under 2 ms in both cases.
+In the first case that wait is 14 ms without carts. The rest is one message for the reports (V9), which is 6 ms, one for the verdict, and the latest of five decided positions.
