@@ -1,6 +1,6 @@
 package main
 
-// changeFeedMutations breaks rules F1 to F3 in docs/change-feed.md.
+// changeFeedMutations breaks rules F1 to F4 in docs/change-feed.md.
 var changeFeedMutations = []mutation{
 	{"rule F1: a batch passes a suspended proposal", "readBlock",
 		"selectLater(r.batch.Through, h.complete)", "selectLater(r.batch.Through, h.checkpoint)",
@@ -17,4 +17,7 @@ var changeFeedMutations = []mutation{
 	{"rule F3: an import precedes its fence", "TryImport",
 		" || o.Fenced.FindRun(slot.First).Version == 0", "",
 		"backup/changefeed.TestImportWaitsForTheFenceOfThePreviousOwner"},
+	{"rule F4: the feed reads a long value through a piece", "describeContent",
+		"x.events.rows.Get(e.row.Key)", "x.state.Get(e.row.Key)",
+		"testing/nodesim.TestChangeFeedHasLongValueOfATransactionAcrossPartitions"},
 }

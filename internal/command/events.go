@@ -27,7 +27,7 @@ var eventClasses = [rowformat.TypeCount]feed.Class{
 type eventRecorder struct {
 	buffer         *feed.Buffer
 	needsKeyEvents bool
-	// If needsChanges, buffer also collects the changes for the change feed, which reads pages from rows.
+	// If needsChanges, buffer also collects the changes for the change feed, which reads pages and long values from rows.
 	needsChanges bool
 	rows         RowReader
 	// savedName is the event that SaveCollection reports.

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/command/collection"
 	"github.com/vurelia/onetrip/internal/command/collection/btree"
@@ -12,7 +13,8 @@ import (
 )
 
 // This file records the changes of an execution for the change feed. They are discarded and committed with its events.
-// It charges nothing and sets no failure, because a replica without change_retention must get the same result.
+// A replica without change_retention must get the same result (rule F4). So it charges nothing, sets no failure, and reads only
+// events.rows: a read of the State of a piece would request another round from the partners.
 
 // maxRecordedPageBytes bounds the pages of a collection that gets a key by a rename or an import.
 const maxRecordedPageBytes = 128 << 20
@@ -64,11 +66,12 @@ func (x *executor) describeContent(e *entry, record *rowformat.Record) (_ keycha
 	var err error
 	switch t := e.tracked; {
 	case e.LargeValue != nil:
-		failure := x.failure
-		record.Value, record.LargeValue = x.loadValue(e), nil
-		if x.failure != failure { //nolint:errorlint // It detects an assignment.
-			err, x.failure = x.failure, failure
+		var prefix []byte
+		if e.LargeValue.StoredLength > 0 {
+			storedRow, _ := x.events.rows.Get(e.row.Key)
+			prefix, err = rowformat.DecodeValuePrefix(storedRow, e.LargeValue.StoredLength)
 		}
+		record.Value, record.LargeValue = slices.Concat(prefix, e.LargeValue.Suffix, e.Value), nil
 	case e.Type == rowformat.TypeString || btree.DecodeSummary(e.Value).PageCount == 0:
 	case t != nil && t.storedEntry == e && t.entry == e && !t.isDeleted():
 		record.Value = nil

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/internal/backup"
 	"github.com/vurelia/onetrip/internal/testing/changereplay"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -169,6 +171,24 @@ func TestChangeFeedNamesCausesAndTransactions(t *testing.T) {
 		if slices.Sort(groups); !slices.Equal(groups, []string{"a b", "a b", "a b", "{s}hold", "{s}hold", "{s}hold {s}stock", "{s}stock"}) {
 			t.Errorf("the transactions have the keys %q", groups)
 		}
+	})
+}
+
+// The pieces of a transaction with RENAME exchange rows, but not the long value to which it only appends.
+func TestChangeFeedHasLongValueOfATransactionAcrossPartitions(t *testing.T) {
+	runWithChangeFeed(t, 2, time.Hour, func(t *testing.T, p procedure) {
+		m, consumer, longValue := p.Sites[0][0], p.newConsumer(true), strings.Repeat("v", 5000)
+		p.requireFirstReply(m, "OK", "SET", "{a}long", longValue)
+		consumer.startAt(m)
+		client := redis.NewClient(&redis.Options{Addr: m.ClientAddress, Dialer: p.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: ReplyLimit})
+		_, err := client.TxPipelined(t.Context(), func(transaction redis.Pipeliner) error {
+			transaction.Append(t.Context(), "{a}long", "!")
+			return transaction.Rename(t.Context(), storedKeys[0], storedKeys[1]).Err()
+		})
+		testutil.RequireNoError(t, errors.Join(err, client.Close()))
+		p.requireFirstReply(m, "5002", "APPEND", "{a}long", "?")
+		consumer.finishRun(m)
+		consumer.requireValues("{a}long", "snapshot "+longValue, "write "+longValue+"!", "write "+longValue+"!?")
 	})
 }
 
