@@ -15,6 +15,9 @@ func (p *Partition) IsServing() bool { return p.isServing.Load() && p.isRunning(
 // IsRedirecting reports whether the replica could take writes, but they are faster through another site.
 func (p *Partition) IsRedirecting() bool { return p.isRedirecting.Load() && p.isRunning() }
 
+// GetClientDelay returns what the replica's load has recently added to an operation.
+func (p *Partition) GetClientDelay() time.Duration { return time.Duration(p.clientDelay.Load()) }
+
 func (p *Partition) isRunning() bool { return !p.isDraining.Load() && !p.IsBlocked() && !p.isStalled() }
 
 func (p *Partition) reportSilentSites() {
@@ -30,12 +33,14 @@ func (p *Partition) reportSilentSites() {
 func (p *Partition) publishServing() {
 	if isLearner := p.replica.IsLearner(); isLearner != p.isLearner {
 		p.isLearner = isLearner
-		p.options.Logger.Warn("a replica stands by while it cannot vote in time, as with slow links or a clock that is ahead", "is_standing_by", isLearner)
+		p.options.Logger.Warn("a replica stands by while it cannot vote in time, as with slow links or a clock that is ahead", "is_standing_by", isLearner,
+			"cause", p.replica.GetLearnerCause())
 	}
 	isUnhealthy := p.checkHealthConditions()
 	canServe := (p.replica.IsServing() || p.replica.IsReplacingDelegate()) && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy
 	isRedirecting := canServe && p.replica.IsRedirecting()
 	p.isRedirecting.Store(isRedirecting)
+	p.clientDelay.Store(int64(p.replica.GetClientDelay()))
 	if p.hasLoggedRedirection != p.replica.IsRedirecting() && (canServe || p.hasLoggedRedirection) { // A slow replica often loses its majority for a moment.
 		p.hasLoggedRedirection = isRedirecting
 		p.options.Logger.Warn("a voter redirects its clients while its processor or disk is far slower than its peers'", "is_redirecting", isRedirecting)

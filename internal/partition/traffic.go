@@ -22,6 +22,7 @@ type trafficEstimator struct {
 	writeCounts               [knowledge.MaxSites]float64
 	conflictCount, readCount  float64
 	answerCount, totalLatency float64
+	subtransactionCount       float64
 }
 
 func (t *trafficEstimator) addSample(status *replica.Status, answerCount int64, totalLatency time.Duration) {
@@ -32,8 +33,12 @@ func (t *trafficEstimator) addSample(status *replica.Status, answerCount int64, 
 	}
 	t.conflictCount = trafficDecay*t.conflictCount + float64(status.ClientConflicts-t.previous.ClientConflicts)
 	t.readCount = trafficDecay*t.readCount + float64(status.ClientReads-t.previous.ClientReads)
+	t.subtransactionCount = trafficDecay*t.subtransactionCount + float64(status.Counters.ExecutedPieces-t.previous.Counters.ExecutedPieces)
 	t.previous = *status
 }
+
+// hasTransactions holds from about one transaction across partitions a second, and for half a minute after a thousand a second.
+func (t *trafficEstimator) hasTransactions() bool { return t.subtransactionCount >= 1 }
 
 func (t *trafficEstimator) getWeights(sites []config.Site) []float64 {
 	totalWeight := 0.0

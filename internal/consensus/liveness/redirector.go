@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// Flow control soon starts no operation above maxBacklogDelay. A backlog that still grows there starts a redirection at once.
-	maxBacklogDelay = 500 * time.Millisecond
+	// A backlog is a burst until it has lasted for maxBurstDuration. Healthy replicas near their capacity have bursts every few
+	// seconds, which are over before their clients have moved.
+	maxBurstDuration = 1500 * time.Millisecond
+	// A backlog that still grows above maxBacklogDelay starts a redirection at once, since requests would soon time out.
+	maxBacklogDelay = 800 * time.Millisecond
 	// maxSampleDuration keeps a pause of the process from counting as a long series of samples.
 	maxSampleDuration = 50 * time.Millisecond
 
@@ -17,6 +20,10 @@ const (
 	// that duration grows by holdBackoff if the previous redirection ended within recurrenceWindow.
 	minHoldDuration, maxHoldDuration = 2 * time.Second, 32 * time.Second
 	holdBackoff, recurrenceWindow    = 4, 10 * time.Second
+	// congestedHoldDuration applies while most peers limit their own clients, and so need the replica's capacity.
+	congestedHoldDuration = time.Second
+	// smoothingDuration is the time constant of GetMeanDelay.
+	smoothingDuration = time.Second
 
 	// MaxCloseLead exceeds the stalls with which a replica keeps its vote.
 	MaxCloseLead = 300 * time.Millisecond
@@ -31,6 +38,9 @@ const (
 //  2. forgoneSaving, in square seconds, is not negative, and is zero while the replica redirects.
 type Redirector struct {
 	updateTime, startTime, endTime time.Duration
+	// backlogDuration is how long the backlog delay has exceeded its threshold, and slowTime when the replica was last slow.
+	backlogDuration, slowTime time.Duration
+	meanDelay                 time.Duration
 	// peakBacklogDelay is the highest since the backlog delay was last below maxBacklogDelay.
 	peakBacklogDelay time.Duration
 	holdDuration     time.Duration
@@ -50,6 +60,9 @@ func (r *Redirector) GetCloseLead() time.Duration {
 	return min(max(r.endTime-r.updateTime, 0), MaxCloseLead)
 }
 
+// GetMeanDelay returns what the replica's load has recently added to a write of its own clients.
+func (r *Redirector) GetMeanDelay() time.Duration { return r.meanDelay }
+
 // Update takes the replica's view at the monotonic time now.
 func (r *Redirector) Update(now time.Duration, view *View) {
 	if now < r.updateTime {
@@ -57,28 +70,49 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 	}
 	elapsed, wasRedirecting := min(now-r.updateTime, maxSampleDuration), r.IsRedirecting()
 	r.updateTime = now
-	stallDelay, remoteDelay, hasDestination := view.compareRoutes()
-	localDelay := view.Self.BacklogDelay + stallDelay
-	isBacklogGrowing := view.Self.BacklogDelay > max(maxBacklogDelay, r.peakBacklogDelay)
-	if isBacklogGrowing || view.Self.BacklogDelay < maxBacklogDelay {
-		r.peakBacklogDelay = view.Self.BacklogDelay
+	r.meanDelay += (view.Self.getDelay() - r.meanDelay) / (smoothingDuration / max(elapsed, 1))
+	routes, backlogDelay := view.compareRoutes(), view.Self.BacklogDelay
+	isBacklogGrowing := backlogDelay > max(maxBacklogDelay, r.peakBacklogDelay)
+	if isBacklogGrowing || backlogDelay < maxBacklogDelay {
+		r.peakBacklogDelay = backlogDelay
 	}
+	threshold := routes.remoteDelay
+	if wasRedirecting {
+		threshold /= 2
+	}
+	if r.backlogDuration += elapsed; backlogDelay <= threshold {
+		r.backlogDuration = 0
+	} else if !wasRedirecting && r.endTime != 0 && now-r.endTime < maxBurstDuration { // It has returned with the clients.
+		r.backlogDuration = maxBurstDuration
+	}
+	isBurst, localDelay := r.backlogDuration > 0 && r.backlogDuration < maxBurstDuration, backlogDelay+routes.stallDelay
 	switch {
 	case wasRedirecting && (r.isEnding || view.isNeeded()):
 		r.endTime, r.isEnding = min(r.endTime, now+MaxCloseLead), true
 	case wasRedirecting:
-		if hasDestination && 2*localDelay > remoteDelay {
-			r.endTime = now + r.holdDuration
-		}
-	case hasDestination && view.hasFasterMajority():
+		r.updateEndTime(routes.hasDestination && localDelay > threshold, isBurst, routes.isCongested)
+	case !routes.hasDestination || !view.hasFasterMajority():
+		r.forgoneSaving = 0
+	case isBacklogGrowing && backlogDelay > peerFactor*routes.remoteDelay:
+		r.startRedirection(now, view.IsVoter)
+	case !isBurst:
 		// The saving so far must exceed what a redirection costs if the slowness ends at once. Stalls have already recurred.
-		r.forgoneSaving = max(r.forgoneSaving+(localDelay-remoteDelay).Seconds()*elapsed.Seconds(), 0)
-		if r.forgoneSaving >= remoteDelay.Seconds()*minHoldDuration.Seconds() ||
-			isBacklogGrowing && view.Self.BacklogDelay > remoteDelay || 2*stallDelay > 3*remoteDelay {
+		r.forgoneSaving = max(r.forgoneSaving+(localDelay-routes.remoteDelay).Seconds()*elapsed.Seconds(), 0)
+		if r.forgoneSaving >= routes.remoteDelay.Seconds()*minHoldDuration.Seconds() || 2*routes.stallDelay > 3*routes.remoteDelay {
 			r.startRedirection(now, view.IsVoter)
 		}
-	default:
-		r.forgoneSaving = 0
+	}
+}
+
+// updateEndTime restarts the hold while the replica is slow. A burst only postpones the end until it is over.
+func (r *Redirector) updateEndTime(isSlow, isBurst, arePeersCongested bool) {
+	switch earliestEnd := r.updateTime + MaxCloseLead; {
+	case isSlow && isBurst:
+		r.endTime = max(r.endTime, earliestEnd)
+	case isSlow:
+		r.slowTime, r.endTime = r.updateTime, r.updateTime+r.holdDuration
+	case arePeersCongested:
+		r.endTime = min(r.endTime, max(r.slowTime+congestedHoldDuration, earliestEnd))
 	}
 }
 
@@ -94,5 +128,6 @@ func (r *Redirector) startRedirection(now time.Duration, isVoter bool) {
 	default:
 		r.holdDuration = min(max(holdBackoff*r.holdDuration, minHoldDuration), maxHoldDuration)
 	}
-	r.startTime, r.endTime, r.forgoneSaving, r.isEnding = now, now+r.holdDuration, 0, false
+	r.startTime, r.slowTime, r.endTime, r.forgoneSaving, r.isEnding = now, now, now+r.holdDuration, 0, false
+	r.backlogDuration = maxBurstDuration
 }

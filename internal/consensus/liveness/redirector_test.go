@@ -81,8 +81,8 @@ func TestOnlyALastingOrLongBacklogMovesClients(t *testing.T) {
 		delay, duration    time.Duration
 		expectsRedirection bool
 	}{
-		{300 * millisecond, 500 * millisecond, false},
-		{300 * millisecond, 700 * millisecond, true},
+		{300 * millisecond, maxBurstDuration + 500*millisecond, false},
+		{300 * millisecond, maxBurstDuration + 700*millisecond, true},
 		{2 * maxBacklogDelay, flushInterval, true},
 	} {
 		p := newPartition(3)
@@ -91,6 +91,48 @@ func TestOnlyALastingOrLongBacklogMovesClients(t *testing.T) {
 		if isRedirecting := p.runFor(test.duration).Has(0); isRedirecting != test.expectsRedirection {
 			t.Errorf("%+v: isRedirecting is %t", test, isRedirecting)
 		}
+	}
+}
+
+// The bursts are those of healthy nodes on shared machines: 700 ms for a second, every few seconds.
+func TestBurstsNeitherStartNorProlongARedirection(t *testing.T) {
+	p := newPartition(7)
+	runBursts := func(count int) (redirecting knowledge.SiteSet) {
+		for range count {
+			p.voters[0].BacklogDelay = 700 * millisecond
+			redirecting |= p.runFor(time.Second)
+			p.voters[0].BacklogDelay = 0
+			redirecting |= p.runFor(1900 * millisecond)
+		}
+		return redirecting
+	}
+	if runBursts(10) != 0 {
+		t.Fatal("bursts have started a redirection")
+	}
+	if p.voters[0].BacklogDelay = 700 * millisecond; p.runFor(2*time.Second) == 0 {
+		t.Fatal("a backlog of 2s has started no redirection")
+	}
+	if runBursts(1); runBursts(1) == 0 || runBursts(10) != 0 {
+		t.Error("the redirection has not ended after its hold; expected that bursts do not restart it")
+	}
+}
+
+func TestFastReplicaReturnsSoonToCongestedPeers(t *testing.T) {
+	p := newPartition(7)
+	for range 3 { // The hold reaches its maximum.
+		for p.voters[0].BacklogDelay = 0; p.runFor(flushInterval) != 0; {
+		}
+		p.voters[0].BacklogDelay = 500 * millisecond
+		p.runFor(3 * time.Second)
+	}
+	if p.voters[0].BacklogDelay = 0; p.runFor(maxHoldDuration/2) == 0 {
+		t.Fatal("the replica serves; expected the longest hold")
+	}
+	for index := range p.voters[1:] {
+		p.voters[1+index].IsCongested = true
+	}
+	if p.runFor(MaxCloseLead+2*flushInterval) != 0 {
+		t.Errorf("the replica still redirects; expected a return within %v", MaxCloseLead)
 	}
 }
 

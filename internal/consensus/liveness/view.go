@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const (
 	// minHopDelay keeps the clients of near sites from moving for a small saving.
 	minHopDelay = 60 * time.Millisecond
-	// congestedHopDelay replaces a lower round trip while most peers limit their own clients. Forwarding then takes capacity
+	// congestedHopDelay replaces a lower round trip while that peer, or most peers, limit their own clients. Forwarding then takes capacity
 	// from them, which is justified only for clients that would otherwise get no share.
 	congestedHopDelay = 400 * time.Millisecond
 	// A write meets ownStallCount more stalls at its own replica than at one that only forwards it.
@@ -35,9 +36,18 @@ type Voter struct {
 	IsRedirecting bool
 }
 
+// getDelay returns what the voter's load adds to a write of a further client.
+func (v *Voter) getDelay() time.Duration {
+	delay := v.BacklogDelay + ownStallCount*v.MeanStall
+	if v.IsCongested {
+		return max(delay, congestedHopDelay)
+	}
+	return delay
+}
+
 // View is what a replica knows when it decides.
 type View struct {
-	// Self has no RoundTrip, IsCongested or IsRedirecting.
+	// Self has no RoundTrip or IsRedirecting.
 	Self  Voter
 	Peers []Voter
 	// SiteCount includes the sites that have failed.
@@ -46,32 +56,47 @@ type View struct {
 	IsAwaited, IsVoter bool
 }
 
-// compareRoutes returns the latency that this replica's stalls add to a write, and that which the nearest serving peer would add.
-// The former includes the waits of the peers' writes, as if each site had as many.
-func (v *View) compareRoutes() (stallDelay, remoteDelay time.Duration, hasDestination bool) {
-	var storage [knowledge.MaxSites]time.Duration
-	var nearest *Voter
-	stalls, congestedCount := storage[:0], 0
+// routeComparison is the zero value if no peer serves.
+type routeComparison struct {
+	// stallDelay is the latency that this replica's stalls add to a write. It includes the waits of the peers' writes, as if each site had as many.
+	stallDelay time.Duration
+	// remoteDelay is the latency that the cheapest serving peer would add.
+	remoteDelay    time.Duration
+	hasDestination bool
+	// isCongested is set if most serving peers limit their own clients.
+	isCongested bool
+}
+
+func (v *View) compareRoutes() routeComparison {
+	var stallStorage, backlogStorage [knowledge.MaxSites]time.Duration
+	stalls, backlogs, congestedCount := stallStorage[:0], backlogStorage[:0], 0
 	for index := range v.Peers {
 		if peer := &v.Peers[index]; !peer.IsRedirecting {
-			if nearest == nil || peer.RoundTrip < nearest.RoundTrip {
-				nearest = peer
-			}
-			if stalls = append(stalls, peer.MeanStall); peer.IsCongested {
+			if stalls, backlogs = append(stalls, peer.MeanStall), append(backlogs, peer.BacklogDelay); peer.IsCongested {
 				congestedCount++
 			}
 		}
 	}
-	if nearest == nil {
-		return 0, 0, false
+	if len(stalls) == 0 {
+		return routeComparison{}
 	}
-	lowestHopDelay := congestedHopDelay
+	routes := routeComparison{hasDestination: true, isCongested: true, remoteDelay: math.MaxInt64}
 	if 2*congestedCount <= len(stalls) {
 		slices.Sort(stalls)
-		stallDelay = time.Duration(v.countStalls()) * max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
-		lowestHopDelay = minHopDelay
+		routes.isCongested, routes.stallDelay = false, time.Duration(v.countStalls())*max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
 	}
-	return stallDelay, max(nearest.RoundTrip, lowestHopDelay) + peerFactor*nearest.BacklogDelay + ownStallCount*nearest.MeanStall, true
+	slices.Sort(backlogs)
+	for index := range v.Peers {
+		peer, lowestHopDelay := &v.Peers[index], minHopDelay
+		if routes.isCongested || peer.IsCongested {
+			lowestHopDelay = congestedHopDelay
+		}
+		if !peer.IsRedirecting {
+			backlogDelay := max(peer.BacklogDelay, backlogs[len(backlogs)/2]) // The lowest of several varying backlogs does not last.
+			routes.remoteDelay = min(routes.remoteDelay, max(peer.RoundTrip, lowestHopDelay)+peerFactor*backlogDelay+ownStallCount*peer.MeanStall)
+		}
+	}
+	return routes
 }
 
 func (v *View) countStalls() int {

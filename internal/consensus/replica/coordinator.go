@@ -99,8 +99,9 @@ func (r *Replica) selectCoordinator(live knowledge.SiteSet) knowledge.Site {
 	if current == r.site && r.reconfiguration.resignedEpoch == configuration.Epoch {
 		live = live.Without(current)
 	}
-	if serving := live &^ r.getRedirectingSites(); serving != 0 { // A sweep reads the executed rows.
-		live = serving
+	// A sweep reads the executed rows. A successor that has been slow itself would only cause a further epoch.
+	if steady := live & r.getSteadySites(); steady != 0 {
+		live = steady | live&knowledge.NewSiteSet(current)&^r.getRedirectingSites()
 	}
 	lowest := infiniteDelay
 	for site := range live.All() {

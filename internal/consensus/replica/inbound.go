@@ -46,9 +46,10 @@ func (h *replicationProgress) countMissingProposals(issued *replicationProgress)
 // becomeLearnerForInboundBacklog does not wait for slowWindowCount windows, since the age of a backlog already shows that it lasts.
 // A replica that does not vote is expected to have a backlog while it catches up.
 func (r *Replica) becomeLearnerForInboundBacklog() {
-	if voters := r.getOtherVoters(); !r.learner.isActive && voters.Count() > r.getMajority() && r.isVoter(r.epochs.getLatest()) && r.hasInboundBacklog(voters) {
+	voters, latest := r.getOtherVoters(), r.epochs.getLatest()
+	if !r.learner.isActive && voters.Count() > r.getMajority() && r.isVoter(latest) && r.hasInboundBacklog(voters) && !r.isDispensable(r.site, latest) {
 		r.learner.becomeLearner(r.now.Monotonic)
-		r.cadence.isUrgent = true
+		r.learner.cause, r.cadence.isUrgent = causeInboundBacklog, true
 	}
 }
 

@@ -24,17 +24,34 @@ const (
 	learnerBackoff     = 4
 )
 
+// learnerCause names why a replica cannot vote in time, for its log. It is empty without a cause.
+type learnerCause string
+
+const (
+	causeMemory         learnerCause = "execution backlog"
+	causeStalls         learnerCause = "stalls"
+	causeClock          learnerCause = "clock ahead"
+	causeInboundLinks   learnerCause = "slow inbound links"
+	causeInboundBacklog learnerCause = "inbound backlog"
+	causeOutboundLinks  learnerCause = "slow outbound links"
+	causeMissingData    learnerCause = "missing data"
+)
+
 // learner decides when such a replica leaves the live sites, and when it returns. None of it affects safety.
 type learner struct {
 	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isActive.
 	transitionWindowCount int
 	neededWindowCount     int // in a row
 	isActive              bool
+	cause                 learnerCause // of the last slow window, or of an immediate start
 	changedAt, duration   time.Duration
 }
 
 // IsLearner reports whether the replica cannot vote in time, so that new requests should go elsewhere.
 func (r *Replica) IsLearner() bool { return r.learner.isActive }
+
+// GetLearnerCause describes why the replica last became a learner.
+func (r *Replica) GetLearnerCause() string { return string(r.learner.cause) }
 
 // IsClockAhead reports whether most peers receive this replica's messages over maxClockLead before their send time. Its
 // writes then wait for the peers' clocks, so new requests should go elsewhere even while the replica is needed as a voter.
@@ -97,15 +114,15 @@ func (r *Replica) hasLateAttempt(q *request) bool {
 		q.attempt != nil && len(q.Payload) <= maxUnsplitBytes && (r.now.Monotonic-q.arrivalTime-peerdelay.Window)/2 > r.reconfiguration.quorumDelay
 }
 
-// compareWithVoters reports whether the last window was slow, and whether the other voters would be at most
+// compareWithVoters returns why the last window was slow, and reports whether the other voters would be at most
 // a bare majority without this replica.
-func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
+func (r *Replica) compareWithVoters() (cause learnerCause, isNeeded bool) {
 	latest, voters := r.epochs.getLatest(), r.getOtherVoters()
 	if voters.Count() <= r.getMajority() {
-		return false, true
+		return "", true
 	}
 	if r.isCatchingUp() && r.progress.currentWindowCount == 0 { // A backlog explains the queues of its links.
-		return false, false
+		return "", false
 	}
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
@@ -116,8 +133,23 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&
 		slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
-	lacksMemory := r.IsRedirecting() && r.hasExecutionBacklog(r.getMaxVoterBacklog())
-	return lacksMemory || r.isStallingScheme(latest) || isInboundSlow || isClockAhead || (isOutboundSlow || lacksData) && !r.hasLateDelegate(latest, voters), false
+	switch {
+	case r.IsRedirecting() && r.hasExecutionBacklog(r.getMaxVoterBacklog()):
+		cause = causeMemory
+	case r.isStallingScheme(latest):
+		cause = causeStalls
+	case r.isDispensable(r.site, latest) && r.isVoter(latest): // A slow processor reads its links late, which also resembles a clock error.
+	case isClockAhead:
+		cause = causeClock
+	case isInboundSlow:
+		cause = causeInboundLinks
+	case r.hasLateDelegate(latest, voters):
+	case isOutboundSlow:
+		cause = causeOutboundLinks
+	case lacksData:
+		cause = causeMissingData
+	}
+	return cause, false
 }
 
 // isCatchingUp reports whether the replica is no voter for a reason other than its speed. It is then expected to have a backlog.

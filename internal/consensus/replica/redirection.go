@@ -14,6 +14,8 @@ import (
 type redirection struct {
 	liveness.Redirector
 	peerStorage [knowledge.MaxSites]liveness.Voter
+	// slowUntil is flapWindow after each site last redirected its clients.
+	slowUntil [knowledge.MaxSites]time.Duration
 }
 
 // IsRedirecting reports whether new requests are faster through another site, although this replica can run them.
@@ -25,9 +27,9 @@ func (r *Replica) updateRedirection() {
 	if latest == nil {
 		return
 	}
-	d, s := &r.redirection, &latest.configuration.Scheme
+	d, s, own := &r.redirection, &latest.configuration.Scheme, &r.peers[r.site].header
 	view := liveness.View{
-		Self:      liveness.Voter{Site: r.site, BacklogDelay: r.peers[r.site].header.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean},
+		Self:      liveness.Voter{Site: r.site, BacklogDelay: own.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean, IsCongested: own.isBusy},
 		Peers:     d.peerStorage[:0],
 		SiteCount: r.siteCount,
 		IsVoter:   r.isVoter(latest),
@@ -41,6 +43,27 @@ func (r *Replica) updateRedirection() {
 		})
 	}
 	d.Update(r.now.Monotonic, &view)
+	for site := range r.getRedirectingSites().All() {
+		d.slowUntil[site] = r.now.Monotonic + flapWindow
+	}
+}
+
+// GetClientDelay returns what this replica's load has recently added to a request.
+func (r *Replica) GetClientDelay() time.Duration { return r.redirection.GetMeanDelay() }
+
+// getSteadySites returns the sites that have not redirected their clients within flapWindow.
+func (r *Replica) getSteadySites() (sites knowledge.SiteSet) {
+	for site := range (knowledge.NewFullSiteSet(r.siteCount) &^ r.getRedirectingSites()).All() {
+		if r.redirection.slowUntil[site] == 0 || r.now.Monotonic >= r.redirection.slowUntil[site] {
+			sites = sites.With(site)
+		}
+	}
+	return sites
+}
+
+// isDispensable reports whether site redirects its clients, and no write of e needs its votes. Its links then delay nothing.
+func (r *Replica) isDispensable(site knowledge.Site, e *epoch) bool {
+	return r.getRedirectingSites().Has(site) && !e.dependsOn(site)
 }
 
 // getRedirectingSites returns the connected sites whose replicas redirect their clients.
@@ -79,8 +102,8 @@ func (r *Replica) getRelevantStalls(e *epoch) (stalls [knowledge.MaxSites]time.D
 	for site := range r.getOtherSites().All() {
 		stalls[site] = r.peers[site].delay.GetStalls().Tail
 	}
-	for site := range r.getRedirectingSites().All() {
-		if !e.dependsOn(site) {
+	for site := range e.configuration.Scheme.Live.All() {
+		if r.isDispensable(site, e) {
 			stalls[site] = 0
 		}
 	}

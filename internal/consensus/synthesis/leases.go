@@ -139,6 +139,6 @@ func (m *model) reconsiderLeased(policy string, current *scheme.Scheme) (next sc
 	}
 	previous, best := measureScheme(current), measureScheme(&next)
 	// The leaseObjective ignores stalls and collisions, which decide between structures.
-	isBetterStructure := !hasSameStructure(current, &next) && isClearGain(m.predictLatency(current).Cost, m.predictLatency(&next).Cost, autoSwitchGain)
-	return selectScheme(previous, best, isBetterStructure || isClearGain(previous.cost, best.cost, autoSwitchGain), fmt.Sprintf("cost with %.0f%% local reads", 100*m.readShare))
+	isBetterStructure := !hasSameStructure(current, &next) && m.isClearGain(m.predictLatency(current).Cost, m.predictLatency(&next).Cost, autoSwitchGain)
+	return selectScheme(previous, best, isBetterStructure || m.isClearGain(previous.cost, best.cost, autoSwitchGain), fmt.Sprintf("cost with %.0f%% local reads", 100*m.readShare))
 }

@@ -105,11 +105,12 @@ type model struct {
 	conflictRate     float64
 	maxClockError    time.Duration
 	readShare        float64
+	minSwitchGain    time.Duration
 }
 
 func newModel(input Input) *model {
 	m := &model{network: network{siteCount: len(input.RoundTrips), live: input.Live}, stalls: input.Stalls, conflictRate: input.ConflictRate}
-	m.tail, m.maxClockError, m.readShare = m.network, input.MaxClockError, input.ReadShare
+	m.tail, m.maxClockError, m.readShare, m.minSwitchGain = m.network, input.MaxClockError, input.ReadShare, input.MinSwitchGain
 	var totalWeight float64
 	for from := range m.live.All() {
 		for to := range m.live.Without(from).All() {

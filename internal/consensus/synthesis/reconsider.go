@@ -56,7 +56,7 @@ func (m *model) findMismatch(policy string, current *scheme.Scheme) string {
 func (m *model) reconsiderAuto(current *scheme.Scheme) (next scheme.Scheme, reason string, shouldSwitch bool) {
 	previous := candidate{*current, m.predictLatency(current).Cost}
 	// This is the common case, and it needs no search.
-	if floorCost := m.getFloorCost(false); current.Name == AdvanceClose && !isClearGain(previous.cost, floorCost, autoSwitchGain) {
+	if floorCost := m.getFloorCost(false); current.Name == AdvanceClose && !m.isClearGain(previous.cost, floorCost, autoSwitchGain) {
 		return *current, fmt.Sprintf("kept %s: predicted cost %s, against a floor of %s",
 			current.Name, formatDuration(previous.cost), formatDuration(floorCost)), false
 	}
@@ -68,7 +68,7 @@ func (m *model) reconsiderAuto(current *scheme.Scheme) (next scheme.Scheme, reas
 	if m.longestStall >= minSwitchGain {
 		metric += " and stalls of " + formatDuration(m.longestStall)
 	}
-	return selectScheme(previous, best, isSimpler || isClearGain(previous.cost, best.cost, autoSwitchGain), metric)
+	return selectScheme(previous, best, isSimpler || m.isClearGain(previous.cost, best.cost, autoSwitchGain), metric)
 }
 
 const reasonPinned = "chose %s: the scheme is pinned"
@@ -92,7 +92,7 @@ func (m *model) reconsiderPinned(policy string, current *scheme.Scheme) (next sc
 		return candidate{*s, prediction.Mean}
 	}
 	previous, best := measureScheme(current), measureScheme(&next)
-	return selectScheme(previous, best, isClearGain(previous.cost, best.cost, pinnedSwitchGain), "mean")
+	return selectScheme(previous, best, m.isClearGain(previous.cost, best.cost, pinnedSwitchGain), "mean")
 }
 
 // selectScheme returns the result of Reconsider for two candidates whose costs are of the named metric.
@@ -105,8 +105,8 @@ func selectScheme(current, best candidate, isBetter bool, metric string) (next s
 		current.scheme.Name, metric, formatDuration(current.cost), formatDuration(best.cost), best.scheme.Name), false
 }
 
-func isClearGain(currentCost, nextCost time.Duration, minGain float64) bool {
-	return currentCost-nextCost > max(minSwitchGain, time.Duration(minGain*float64(nextCost)))
+func (m *model) isClearGain(currentCost, nextCost time.Duration, minGain float64) bool {
+	return currentCost-nextCost > max(minSwitchGain, m.minSwitchGain, time.Duration(minGain*float64(nextCost)))
 }
 
 func formatDuration(duration time.Duration) string {
@@ -129,7 +129,7 @@ func (i *Input) IsCloseTo(other *Input) bool {
 	// Early votes stop reducing latency at a conflict rate well below shareTolerance, so that tolerance is relative.
 	conflictTolerance := 0.002 + 0.25*other.ConflictRate
 	return i.Live == other.Live && math.Abs(i.ConflictRate-other.ConflictRate) <= conflictTolerance &&
-		i.MaxClockError == other.MaxClockError && math.Abs(i.ReadShare-other.ReadShare) <= shareTolerance &&
+		i.MaxClockError == other.MaxClockError && i.MinSwitchGain == other.MinSwitchGain && math.Abs(i.ReadShare-other.ReadShare) <= shareTolerance &&
 		areMatricesClose(i.RoundTrips, other.RoundTrips, roundTripTolerance) &&
 		areMatricesClose(i.Jitter, other.Jitter, jitterTolerance) &&
 		slices.EqualFunc(i.Stalls[:], other.Stalls[:], func(a, b time.Duration) bool { return (a - b).Abs() <= jitterTolerance+b/8 }) &&

@@ -48,6 +48,8 @@ type Input struct {
 	// MaxClockError, unless zero, makes the scheme leased. ReadShare is then the share of operations, from 0 to 1, that are reads.
 	MaxClockError time.Duration
 	ReadShare     float64
+	// MinSwitchGain, if higher than the default, is the least saving for which Reconsider replaces a scheme by a cheaper one.
+	MinSwitchGain time.Duration
 }
 
 // Validate returns an error that names the first invalid field of the input.
