@@ -262,7 +262,7 @@ var protocolMutations = []mutation{
 		"timestamp.Add(margin) >= deadline", "false",
 		"testing/sim.TestRule7NoAttemptHasTimestampBeyondItsDeadline"},
 	{"rule 7: a lost write is refused", "answerLostWrites",
-		"lost.requester, operation.ReplyUnknown", "lost.requester, operation.ReplyNoQuorum",
+		"&lost, operation.ReplyUnknown", "&lost, operation.ReplyNoQuorum",
 		"frontend/router.TestKilledNodeMakesWritesUnknownAndReadsMove"},
 	{"rule 7: a lost write is answered during its lease", "answerLostWrites",
 		"c.now < lost.deadline", "false",

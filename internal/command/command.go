@@ -60,6 +60,8 @@ type Operation struct {
 	IsPublication bool
 	// IsConfined means that ConfineListing has confined the operation to Slot. It is not coded.
 	IsConfined bool
+	// IsRepeatable means that the operation has a token that outlasts its deadline, so it takes effect once however often it is sent. It is not coded.
+	IsRepeatable bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
 	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.

@@ -387,6 +387,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	}
 	operation.HasScript = p.added.hasScript || len(p.instructions) > 0 && mayAccessUnnamedKeys(&p.instructions[0])
 	if kind == KindWrite {
+		operation.IsRepeatable = p.tokenKey != nil && p.retention >= minRepeatableRetention
 		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
 	}

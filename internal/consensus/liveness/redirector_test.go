@@ -120,7 +120,8 @@ func TestBurstsNeitherStartNorProlongARedirection(t *testing.T) {
 func TestFastReplicaReturnsSoonToCongestedPeers(t *testing.T) {
 	p := newPartition(7)
 	for range 3 { // The hold reaches its maximum.
-		for p.voters[0].BacklogDelay = 0; p.runFor(flushInterval) != 0; {
+		for p.voters[0].BacklogDelay = 0; p.voters[0].IsRedirecting; {
+			p.runFor(flushInterval)
 		}
 		p.voters[0].BacklogDelay = 500 * millisecond
 		p.runFor(3 * time.Second)

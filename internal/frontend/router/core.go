@@ -55,6 +55,8 @@ type core struct {
 	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
 	unknownWrites map[sessionKey]uint64
 	lostWrites    []lostWrite
+	// hasScheduledDuplicates is set while deferredSteps has sendDuplicates.
+	hasScheduledDuplicates bool
 	// lostKeyCounts has the number of lostWrites on each key, which is blocked for every task of that session.
 	lostKeyCounts map[sessionKey]int
 
@@ -101,8 +103,8 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			holds: map[operation.Session]*hold{}, spanningReads: map[operation.Session]map[order.KeyHash]*spanningRead{},
-			slotReadIndexes:    map[operation.Session]slotReadIndex{},
-			remoteTransactions: map[operation.Session]*transaction{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
+			slotReadIndexes: map[operation.Session]slotReadIndex{},
+			affinities:      map[operation.Session]*affinity{}, isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)

@@ -29,7 +29,7 @@ func TestBusyFallbackRouteUsesOnlyTheNearestSite(t *testing.T) {
 
 func TestSessionFollowsItsTransactionOnlyWhileThatNeedsAnotherSite(t *testing.T) {
 	for laterLine, expectedSent := range map[string][]string{"SET b 3": {"0:b=3"}, "MSET a 3 b 3": {"[0:b=3]", "[1:a=3]"}} {
-		s, local, remote := newSlotScript(t), &switchableLocal{}, newLink(1)
+		s, local, remote := newSlotScript(t), &switchableLocal{delay: time.Second}, newLink(1) // Its load alone would favor the other site.
 		remote.isReachable, remote.served = true, newPartitionSet(2)
 		remote.served.addPartition(0)
 		remote.served.addPartition(1)

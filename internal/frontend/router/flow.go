@@ -32,6 +32,8 @@ type flow struct {
 	// observerCounts is nil, and observerCount zero, until hasObserver has run.
 	observerCounts map[order.KeyHash]int
 	observerCount  int
+	// affinity is that of the session, once the flow has followed it.
+	affinity *affinity
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
@@ -160,6 +162,7 @@ func (c *core) advanceFlow(f *flow) {
 		c.releaseRequest(answered)
 	}
 	if f.first == nil {
+		c.setAffinity(f, nil)
 		delete(c.flows, f.key)
 		*f = flow{}
 		c.freeFlows.returnItem(f)
@@ -357,7 +360,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			c.answerRequest(r, c.getReturnRefusal(r))
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && r.isWrite():
 			r.transaction.recordSuccessors(conflictingKeys, laterKeys)
-			c.deferUnknownReply(r)
+			c.deferUnknownReply(r, isOvertaken)
 		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken,
 			isLostPiece && f.isForwarded && r.operation.IsPipelined: // If it were returned, its sender would repeat the earlier returned reads.
 			c.answerRequest(r, c.getRouteRefusal(r))

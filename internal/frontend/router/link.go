@@ -85,6 +85,8 @@ type link struct {
 	isDirty        bool
 	needsHeartbeat bool
 	needsKeyCounts bool
+	// needsAdvertisement attaches it to the next message. A busy link has no heartbeats that would renew its delays.
+	needsAdvertisement bool
 }
 
 func newLink(peer config.NodeID) *link {
@@ -236,6 +238,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	}
 	if len(received.served) > 0 {
 		l.served, l.redirected = append(l.served[:0], received.served...), append(l.redirected[:0], received.redirected...)
+		l.delays = received.delays
 	}
 	c.recordKeyCounts(received.keyCounts)
 }

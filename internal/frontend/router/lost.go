@@ -18,19 +18,24 @@ type lostWrite struct {
 	keys    []order.KeyHash // from listRecordedKeys
 	// transaction is nil unless the write is a piece.
 	transaction *transaction
+	// isRepeatable is set if a duplicate may settle the write; see duplicate.go. Its connection then blocks no key before the deadline.
+	isRepeatable, hasDuplicate bool
 }
 
 // deferUnknownReply ends an outstanding write whose link has failed. The caller must advance the flow afterwards.
-func (c *core) deferUnknownReply(r *request) {
+func (c *core) deferUnknownReply(r *request, isOvertaken bool) {
 	if r.transaction.hasOutcome() {
 		c.answerRequest(r, operation.ReplyUnknown)
 		return
 	}
 	lost := lostWrite{task: r.task, session: r.flow.key.session, keys: listRecordedKeys(&r.operation), transaction: r.transaction}
-	c.lostWrites = append(c.lostWrites, lost)
+	lost.isRepeatable = !isOvertaken && r.getClientTask().isRepeatable()
+	if c.lostWrites = append(c.lostWrites, lost); lost.isRepeatable {
+		c.scheduleDuplicates()
+	}
 	c.requestBytes += getChargedBytes(&r.operation)
 	c.countLostKeys(&lost, 1)
-	if connection := r.requester.connection; connection != nil {
+	if connection := r.requester.connection; connection != nil && !lost.isRepeatable {
 		connection.BlockKeys(lost.keys)
 	}
 	if r.hold == nil && r.hasPartnerOnOtherRoute() {
@@ -73,18 +78,26 @@ func (c *core) countLostKeys(lost *lostWrite, delta int) {
 	}
 }
 
+// finishLostWrite accompanies the removal of lost from lostWrites.
+func (c *core) finishLostWrite(lost *lostWrite, reply operation.Reply) {
+	c.requestBytes -= getChargedBytes(&lost.operation)
+	c.countLostKeys(lost, -1)
+	c.sendReply(lost.requester, reply)
+}
+
 // answerLostWrites sends the replies that are due, and unblocks the keys of the pieces whose transaction has an outcome.
 func (c *core) answerLostWrites() {
 	c.lostWrites = slices.DeleteFunc(c.lostWrites, func(lost lostWrite) bool {
-		if !lost.transaction.hasOutcome() {
-			if c.now < lost.deadline {
-				return false
-			}
+		switch {
+		case lost.transaction.hasOutcome():
+		case c.now < lost.deadline:
+			return false
+		case lost.isRepeatable:
+			c.recordUnknownWrite(lost.session, &lost.task, c.taskCount)
+		default:
 			c.blockSessionKeys(lost.session, lost.keys, c.taskCount)
 		}
-		c.requestBytes -= getChargedBytes(&lost.operation)
-		c.countLostKeys(&lost, -1)
-		c.sendReply(lost.requester, operation.ReplyUnknown)
+		c.finishLostWrite(&lost, operation.ReplyUnknown)
 		return true
 	})
 	if len(c.lostWrites) == 0 {

@@ -16,7 +16,8 @@ type routing struct {
 	// connect starts an attempt to connect to a peer. It neither blocks nor calls the core.
 	connect func(peer config.NodeID)
 
-	ownSiteRoutes []route // by partition: the replica at this site
+	ownSiteRoutes  []route // by partition: the replica at this site
+	partitionCount int
 	// links has a link for each node that is or has been a peer, or has connected.
 	links            []*link
 	linksByPeer      []*link
@@ -63,11 +64,12 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 		}
 	}
 	c.sortRemoteLinks()
-	c.ownSiteRoutes = make([]route, nodeMap.GetPartitionLimit())
+	c.ownSiteRoutes, c.partitionCount = make([]route, nodeMap.GetPartitionLimit()), 0
 	for partition := range placement.PartitionID(len(c.ownSiteRoutes)) {
 		if !nodeMap.HasPartition(partition) {
 			continue
 		}
+		c.partitionCount++
 		if node := nodeMap.GetNode(partition, ownSite); node == c.self {
 			c.ownSiteRoutes[partition].local = locals[partition]
 		} else {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -35,6 +36,13 @@ func (s *partitionSet) addPartition(partition placement.PartitionID) {
 
 func (s partitionSet) hasPartition(partition placement.PartitionID) bool {
 	return int(partition/8) < len(s) && s[partition/8]&(1<<(partition%8)) != 0
+}
+
+func (s partitionSet) countPartitions() (count int) {
+	for _, element := range s {
+		count += bits.OnesCount8(element)
+	}
+	return count
 }
 
 // header starts each message, and entryCount entries follow it. A message without entries is a heartbeat.
@@ -87,6 +95,7 @@ func serializeHeader(c *codec.Coder, clusterVersion formats.Cluster, h *header) 
 	codec.Bytes(c, (*[]byte)(&h.served))
 	if c.ClusterVersion >= 3 {
 		codec.Bytes(c, (*[]byte)(&h.redirected))
+		codec.Slice(c, &h.delays, serializeDelay)
 	}
 	codec.Bytes(c, (*[]byte)(&h.requested))
 	codec.Slice(c, &h.keyCounts, serializeKeyCount)

@@ -135,8 +135,8 @@ func (c *core) buildHeader(l *link) header {
 		echoedSendTime: l.peerSendTime, clockOffset: l.clockOffset,
 	}
 	l.sendSequence++
-	if l.needsHeartbeat {
-		l.needsHeartbeat = false
+	if l.needsHeartbeat || l.needsAdvertisement {
+		l.needsHeartbeat, l.needsAdvertisement = false, false
 		built.advertisement = c.getAdvertisement(l)
 	}
 	if l.needsKeyCounts {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/operation"
@@ -11,7 +12,10 @@ import (
 type switchableLocal struct {
 	echoLocal
 	isServing, isRedirecting bool
+	delay                    time.Duration
 }
+
+func (l *switchableLocal) GetClientDelay() time.Duration { return l.delay }
 
 func (l *switchableLocal) IsServing() bool { return l.isServing }
 

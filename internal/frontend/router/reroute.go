@@ -3,7 +3,6 @@ package router
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
@@ -35,11 +34,10 @@ func (c *core) isDelayedByPartner(r *request) bool {
 
 // isServedAtOwnSite reports whether this site serves the partition of r, and each participant if r is a piece.
 func (c *core) isServedAtOwnSite(r *request) bool {
-	isUnserved := func(partition placement.PartitionID) bool { return !c.getOwnSiteRoute(partition).isServing(partition) }
 	if r.transaction != nil {
-		return !slices.ContainsFunc(r.operation.Participation.Partitions, isUnserved)
+		return !slices.ContainsFunc(r.operation.Participation.Partitions, c.isUnservedHere)
 	}
-	return !isUnserved(r.flow.key.partition)
+	return !c.isUnservedHere(r.flow.key.partition)
 }
 
 // unblockStaleReads refuses the returned requests ahead of a stale read that is about to expire, since that needs no serving replica.

@@ -45,6 +45,8 @@ type Local interface {
 	IsServing() bool
 	// IsRedirecting reports whether the replica does not serve only because it is slow. It is called like IsServing.
 	IsRedirecting() bool
+	// GetClientDelay returns what the replica's load has recently added to an operation. It is called like IsServing.
+	GetClientDelay() time.Duration
 	// GetKeyCount returns a recent number of the replica's keys. It is called with the router's lock held.
 	GetKeyCount() int64
 }

@@ -34,6 +34,8 @@ func (*echoLocal) IsServing() bool { return true }
 
 func (*echoLocal) IsRedirecting() bool { return false }
 
+func (*echoLocal) GetClientDelay() time.Duration { return 0 }
+
 func (*echoLocal) GetKeyCount() int64 { return 0 }
 
 func (l *echoLocal) Submit(session operation.Session, compiled command.Operation, done func(operation.Reply)) {

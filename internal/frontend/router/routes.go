@@ -3,8 +3,10 @@ package router
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/liveness"
 	"github.com/vurelia/onetrip/internal/operation"
 )
 
@@ -38,6 +40,19 @@ func (r route) canRun(partition placement.PartitionID) bool {
 	return r.isServing(partition) || r.isRedirecting(partition)
 }
 
+// getDelay returns what the replica adds to an operation. One that redirects has closed its streams ahead.
+func (r route) getDelay(partition placement.PartitionID) (delay time.Duration) {
+	if r.local != nil {
+		delay = roundDelay(r.local.GetClientDelay())
+	} else if r.link != nil {
+		delay = r.link.findDelay(partition)
+	}
+	if r.isRedirecting(partition) {
+		return max(delay, liveness.MaxCloseLead)
+	}
+	return delay
+}
+
 func (r route) isRemote() bool { return r.link != nil && r.link.isRemote }
 
 // getOwnSiteRoute returns the zero route for a partition that this node does not know yet, or any more.
@@ -46,6 +61,14 @@ func (c *core) getOwnSiteRoute(partition placement.PartitionID) route {
 		return route{}
 	}
 	return c.ownSiteRoutes[partition]
+}
+
+// getSiteRoute returns the route through remote, or inside this site if that is nil.
+func (c *core) getSiteRoute(remote *link, partition placement.PartitionID) route {
+	if remote != nil {
+		return route{link: remote}
+	}
+	return c.getOwnSiteRoute(partition)
 }
 
 // selectRoute returns the best route for a flow's first waiting request, or the zero route.
@@ -57,10 +80,9 @@ func (c *core) selectRoute(f *flow) route {
 		// If the sender has another placement, passing the request on could return it there.
 		return route{local: ownSite.local}
 	}
-	if len(c.remoteTransactions) > 0 {
-		if t := c.findRemoteTransaction(f.key.session); t != nil && (route{link: t.remote}).isServing(partition) {
-			return route{link: t.remote}
-		}
+	if a := c.findAffinity(f.key.session); a != nil && c.canFollowAffinity(f.firstWaiting, a) {
+		c.setAffinity(f, a)
+		return c.getSiteRoute(a.remote, partition)
 	}
 	c.useLink(ownSite.link)
 	if !f.isForwarded && !ownSite.isServing(partition) {
@@ -68,9 +90,11 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
-		if selected := c.selectFallbackLink(f.key.session, func(l *link) bool { return route{link: l}.isServing(partition) }); selected != nil {
-			// Two sites at nearly the same distance must not make a flow drain again and again.
-			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && 4*selected.roundTrip >= 3*f.route.link.roundTrip {
+		getDelay := func(l *link) (time.Duration, bool) {
+			return l.findDelay(partition), route{link: l}.isServing(partition)
+		}
+		if selected, cost := c.selectFallbackLink(f.key.session, getDelay); selected != nil {
+			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && !isClearSaving(cost, f.route.link, f.route.getDelay(partition)) {
 				return f.route
 			}
 			return route{link: selected}
@@ -86,21 +110,44 @@ func (c *core) selectRoute(f *flow) route {
 	return route{}
 }
 
-// selectFallbackLink returns a link to another site for which isUsable holds, or nil. The sessions are divided between the
-// nearest two such sites, unless the second is half again as far. One site would get twice its own load.
-func (c *core) selectFallbackLink(session operation.Session, isUsable func(*link) bool) (nearest *link) {
+// selectFallbackLink returns a usable link to another site, or nil, and its cost: the sum of its round trip and delay. The sessions
+// are divided between the two cheapest sites, unless the second costs half a round trip more. One site would get twice its own load.
+func (c *core) selectFallbackLink(session operation.Session, getDelay func(*link) (_ time.Duration, isUsable bool)) (*link, time.Duration) {
+	var first, second *link
+	var firstCost, secondCost time.Duration
 	for _, l := range c.remoteLinks {
-		switch {
-		case nearest != nil && (session.Number%2 == 0 || 2*l.roundTrip >= 3*nearest.roundTrip):
-			return nearest
-		case nearest != nil && l.site == nearest.site, !isUsable(l):
-		case nearest != nil:
-			return l
-		default:
-			nearest = l
+		if first != nil && l.roundTrip >= firstCost+first.roundTrip/2 {
+			break
+		}
+		delay, isUsable := getDelay(l)
+		switch cost := l.roundTrip + delay; {
+		case !isUsable:
+		case first == nil, cost < firstCost && l.site == first.site:
+			first, firstCost = l, cost
+		case cost < firstCost:
+			first, firstCost, second, secondCost = l, cost, first, firstCost
+		case l.site != first.site && (second == nil || cost < secondCost):
+			second, secondCost = l, cost
 		}
 	}
-	return nearest
+	if second != nil && session.Number%2 == 1 && secondCost < firstCost+first.roundTrip/2 {
+		return second, secondCost
+	}
+	return first, firstCost
+}
+
+// isClearSaving reports whether a route with cost is worth draining the current site, whose link is nil for this one. Sites at nearly
+// the same distance must not make a flow drain again and again. A delay counts less than a round trip, since it varies.
+func isClearSaving(cost time.Duration, current *link, currentDelay time.Duration) bool {
+	return 4*cost < 3*current.getRoundTrip()+2*currentDelay
+}
+
+// getRoundTrip returns zero for a nil link.
+func (l *link) getRoundTrip() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return l.roundTrip
 }
 
 func (c *core) hasFallbackRoute(partition placement.PartitionID) bool {

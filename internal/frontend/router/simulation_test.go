@@ -67,6 +67,7 @@ type pendingReply struct {
 
 // simulatedNode is a core and a Local that echoes each payload after replicaLatency.
 type simulatedNode struct {
+	delay                         time.Duration
 	keyCount                      int64
 	clockStepCount                uint64
 	simulation                    *simulation
@@ -87,6 +88,8 @@ type simulatedNode struct {
 func (n *simulatedNode) IsServing() bool { return n.isServing }
 
 func (n *simulatedNode) IsRedirecting() bool { return n.isRedirecting }
+
+func (n *simulatedNode) GetClientDelay() time.Duration { return n.delay }
 
 func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 

@@ -20,13 +20,11 @@ const replicaStartTimeout = time.Minute
 
 // slotRouting is the part of a core that maps slots to partitions.
 type slotRouting struct {
-	table     slotmap.Table
-	claims    slab.Allocator[slotmap.Run]
-	holds     map[operation.Session]*hold
-	taskCount uint64
-	// remoteTransactions has the latest unanswered transaction of each session that needs another site. The session's other
-	// requests go there too, since a flow would otherwise drain at each change of its route. None of its pieces is nil.
-	remoteTransactions map[operation.Session]*transaction
+	table      slotmap.Table
+	claims     slab.Allocator[slotmap.Run]
+	holds      map[operation.Session]*hold
+	taskCount  uint64
+	affinities map[operation.Session]*affinity
 	// spanningReads has the latest unfinished read of each session and key.
 	spanningReads   map[operation.Session]map[order.KeyHash]*spanningRead
 	slotReadIndexes map[operation.Session]slotReadIndex

@@ -29,8 +29,6 @@ type transaction struct {
 	dispatchTime  time.Duration
 	// deferredReply is the result of a write, from its first piece's reply until its last one's.
 	deferredReply *operation.Reply
-	// remote is valid while the transaction is in remoteTransactions.
-	remote *link
 	// lostCount is the number of lost pieces that a hold awaited. successors has the values of overtakingKeys for the keys of the lost pieces.
 	lostCount  int
 	successors []*transaction
@@ -118,9 +116,6 @@ func (t *transaction) hasOutcome() bool { return t != nil && t.isAnswered }
 
 func (c *core) removePiece(r *request) {
 	r.transaction.pieces[slices.Index(r.transaction.pieces, r)] = nil
-	if c.remoteTransactions[r.transaction.session] == r.transaction {
-		delete(c.remoteTransactions, r.transaction.session)
-	}
 	c.scheduleTransaction(r.transaction)
 }
 
@@ -224,63 +219,6 @@ func (c *core) waitForBudget(t *transaction, remote *link) bool {
 	return false
 }
 
-// findRemoteTransaction returns the transaction whose site the other requests of session use, or nil. They return to this
-// site as soon as it serves all of its participants, because a write on a fallback route is lost if that route's site fails.
-func (c *core) findRemoteTransaction(session operation.Session) *transaction {
-	if t := c.remoteTransactions[session]; t != nil && !c.isServedAtOwnSite(t.pieces[0]) {
-		return t
-	}
-	return nil
-}
-
-// selectSite returns the link to a site that serves all participants, or nil for this site. If each site has a slow one,
-// it takes the nearest at which all can run.
-func (c *core) selectSite(t *transaction) (remote *link, hasSite bool) {
-	isServedHere, isOpening := true, false
-	for _, r := range t.pieces {
-		partition := r.flow.key.partition
-		ownSite := c.getOwnSiteRoute(partition)
-		c.useLink(ownSite.link)
-		switch {
-		case c.isOpening(ownSite.link):
-			isOpening = true
-		case !ownSite.isServing(partition):
-			c.requestPartition(partition)
-			isServedHere = false
-		}
-	}
-	servesAll := func(l *link) bool { return c.holdsForParticipants(t, l, route.isServing) }
-	if earlier := c.findRemoteTransaction(t.session); earlier != nil && servesAll(earlier.remote) {
-		remote = earlier.remote
-	} else if isServedHere {
-		return nil, !isOpening
-	} else {
-		// The session's other requests follow t, and each change of site drains its flows. So a site without any slow replica is best.
-		remote = c.selectFallbackLink(t.session, func(l *link) bool { return len(l.redirected) == 0 && servesAll(l) })
-	}
-	if remote == nil {
-		remote = c.selectFallbackLink(t.session, servesAll)
-	}
-	if remote == nil && c.holdsForParticipants(t, nil, route.canRun) {
-		return nil, true
-	}
-	if remote == nil {
-		remote = c.selectFallbackLink(t.session, func(l *link) bool { return c.holdsForParticipants(t, l, route.canRun) })
-	}
-	if remote != nil && !isServedHere {
-		t.remote, c.remoteTransactions[t.session] = remote, t
-	}
-	return remote, remote != nil
-}
-
-// holdsForParticipants reports whether predicate holds for the route of each piece of t through remote, which is nil for this site.
-func (c *core) holdsForParticipants(t *transaction, remote *link, predicate func(route, slotmap.PartitionID) bool) bool {
-	return !slices.ContainsFunc(t.pieces, func(r *request) bool { return !predicate(c.getPieceRoute(r, remote), r.flow.key.partition) })
-}
-
 func (c *core) getPieceRoute(r *request, remote *link) route {
-	if remote != nil {
-		return route{link: remote}
-	}
-	return c.getOwnSiteRoute(r.flow.key.partition)
+	return c.getSiteRoute(remote, r.flow.key.partition)
 }

@@ -44,6 +44,9 @@ type Scenario struct {
 	DrainDelay time.Duration
 	// ClusterVersions is the first value of each Machine.ClusterVersions.
 	ClusterVersions version.Range
+	// Routing and MaxConnections are those of bench.Options, with its defaults.
+	Routing        bench.Routing
+	MaxConnections int
 	// Warmup is the start of the load that the latencies exclude.
 	Warmup time.Duration
 	// InjectFaults is optional, and starts with the load. It must leave a connected majority, and no node paused or cut off.
@@ -98,7 +101,8 @@ func (c *Cluster) runLoad(ctx context.Context) (result *Result, err error) {
 	result = &Result{}
 	result.Report, err = bench.Run(ctx, bench.Options{
 		Cluster: file, Workload: c.scenario.Workload, Seed: c.scenario.Seed, Credentials: c.getCredentials(), HasSimulatedClock: true,
-		Progress: io.Discard, ShouldPreload: true, MaxConnections: bench.DefaultMaxConnections, HistoryLimit: bench.DefaultHistoryLimit,
+		Progress: io.Discard, ShouldPreload: true, HistoryLimit: bench.DefaultHistoryLimit,
+		Routing: c.scenario.Routing, MaxConnections: cmp.Or(c.scenario.MaxConnections, bench.DefaultMaxConnections),
 		ReplyTimeout: ReplyLimit, RecoveryTimeout: bench.DefaultRecoveryTimeout, Warmup: c.scenario.Warmup, ApplyFault: c.applyFault,
 		ShouldFollowReadiness: c.scenario.DrainDelay > 0,
 		RunBesideLoad: func(ctx context.Context) error {
