@@ -35,6 +35,8 @@ type modelSite struct {
 	receivedCount, doneCount int
 	firstRefusalTime         time.Duration // zero before that refusal
 	answeredCount            int
+	throttle                 modelThrottle
+	offeredCount             int
 	// The model records the decision of redirector, and moves no client.
 	redirector    liveness.Redirector
 	hasRedirected bool
@@ -51,18 +53,26 @@ type clusterModel struct {
 	slowLinksDuration time.Duration
 	// omitsInitialWait excludes admission's wait from the latency of an operation that arrived before its site's first refusal.
 	omitsInitialWait bool
+	// getSpeed is nil, or returns the factor of a site's capacity. A site whose factor is zero executes nothing, as while it waits for a close.
+	getSpeed func(site int, now time.Duration) float64
+	// localWork is how many executions an operation costs its own site in addition.
+	localWork    int
+	hasThrottles bool
+	// secondCount is 12 by default.
+	secondCount int
 
 	sites     [modelSiteCount]modelSite
 	proposals []*modelProposal
 	random    *rand.Rand
 	// latencies has the answered operations by the second of their arrival.
-	latencies [12][]time.Duration
+	latencies [][]time.Duration
 	// highestOmittedWait is the longest wait that omitsInitialWait has excluded.
 	highestOmittedWait time.Duration
 }
 
 func (m *clusterModel) runModel() {
 	m.random = rand.New(rand.NewPCG(1, 0))
+	m.latencies = make([][]time.Duration, cmp.Or(m.secondCount, 12))
 	for index := range m.sites {
 		m.sites[index].driver = newDriver()
 		m.sites[index].getMajorityDelay = m.getMajorityDelay
@@ -85,7 +95,13 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	offeredCount := int(now.Seconds() * float64(m.offeredRate))
 	site.time = now
 	site.ServeQueue(now, false)
-	if site.admitOperations(offeredCount-site.arrivalCount, 32, modelCost); len(site.refused) > 0 {
+	arrivedCount, passedCount := offeredCount-site.offeredCount, offeredCount-site.offeredCount
+	if site.offeredCount = offeredCount; m.hasThrottles {
+		passedCount = site.throttle.takeCredits(now, arrivedCount)
+	}
+	site.admitOperations(passedCount, 32, modelCost)
+	site.throttle.recordRefusals(now, len(site.refused))
+	if len(site.refused) > 0 {
 		site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now)
 	}
 	issued.operations, site.started, site.refused, site.causes = site.started, nil, site.refused[:0], site.causes[:0]
@@ -99,6 +115,11 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	if index > m.lastSlowSite {
 		capacity *= 1 + m.spareCapacity
 	}
+	speed := 1.0
+	if m.getSpeed != nil {
+		speed = m.getSpeed(index, now)
+	}
+	capacity = int(float64(capacity) * cmp.Or(speed, 1))
 	getWork := func(p *modelProposal) time.Duration {
 		return time.Duration(len(p.operations)) * time.Second / time.Duration(2*modelSiteCount*capacity)
 	}
@@ -107,7 +128,7 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		end, received = end+getWork(m.proposals[site.receivedCount]), received[:len(received)+1]
 	}
 	isExecutable := func() bool {
-		if site.doneCount == site.receivedCount {
+		if site.doneCount == site.receivedCount || speed == 0 {
 			return false
 		}
 		votes := m.proposals[site.doneCount].voteTimes
@@ -116,9 +137,11 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	for sliceEnd := end + 5*time.Millisecond; end < sliceEnd && isExecutable(); site.doneCount++ {
 		executed := m.proposals[site.doneCount]
 		if end += getWork(executed); executed.origin == index {
+			end += time.Duration(2*m.localWork) * getWork(executed)
 			for _, answered := range executed.operations {
 				site.releaseOperation(answered, true)
 				site.answeredCount++
+				site.throttle.recordExecution(now)
 				second := answered.ArrivalTime / time.Second
 				m.latencies[second] = append(m.latencies[second], end-answered.ArrivalTime)
 			}
@@ -138,6 +161,13 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	if site.peerFeedback.Link = 0; now < m.slowLinksDuration {
 		site.peerFeedback.Link = 200 * time.Millisecond
 	}
+	saturatedCount := 0
+	for other := range m.sites {
+		if m.sites[other].IsSaturated() {
+			saturatedCount++
+		}
+	}
+	site.peerFeedback.IsMajoritySaturated = saturatedCount > modelSiteCount/2
 	site.finishStep(step)
 	m.updateRedirector(index, end)
 	site.stepEnd = max(end, now+time.Millisecond)

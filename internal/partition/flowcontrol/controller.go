@@ -52,8 +52,8 @@ type Controller[T any] struct {
 	disk     diskGate
 	// hotShare is the share of hot slots in the recent starts.
 	hotShare float64
-	// arrivalTime is that of the last operation.
-	now, arrivalTime, sheddingEnd, nextExpiryTime time.Duration
+	// arrivalTime is that of the last operation, and emptyTime that of the last step which began with an empty queue.
+	now, arrivalTime, emptyTime, sheddingEnd, nextExpiryTime time.Duration
 	// longestWait is that of the operations that have started since TakeLongestWait.
 	longestWait time.Duration
 }
@@ -72,7 +72,9 @@ func (c *Controller[T]) ServeQueue(now time.Duration, isDiskBehind bool) {
 	case inFlightCost == 0 && now-c.arrivalTime > idleTimeout && c.getDelay() < OverloadDelay:
 		c.sheddingEnd = 0
 	}
-	c.now, c.disk.isBehind = now, isDiskBehind
+	if c.now, c.disk.isBehind = now, isDiskBehind; c.Queue.waitingCount == 0 {
+		c.emptyTime = now
+	}
 	if c.Window.advanceRelease(now, regulations[c.shedding].releaseTime); now >= c.nextExpiryTime {
 		c.nextExpiryTime = now + expiryInterval
 		c.Queue.RemoveOldest(c.isExpired, c.refuseExpired)
@@ -192,7 +194,7 @@ func (c *Controller[T]) isShedding() bool { return c.now < c.sheddingEnd }
 
 // getQueueLimit relates the short queue to the cost in flight, and so its wait to a round trip.
 func (c *Controller[T]) getQueueLimit() int {
-	if !c.isShedding() {
+	if !c.isShedding() || c.now-c.emptyTime < maxBurstDuration {
 		return regulations[notShedding].minQueueLength
 	}
 	minLength := regulations[max(c.shedding, sheddingAllSlots)].minQueueLength // shedding follows at the next update.

@@ -307,3 +307,18 @@ func TestOverloadingSessionsStartEqualCosts(t *testing.T) {
 		}
 	}
 }
+
+func TestSheddingReplicaQueuesABurstUnlessItsQueueIsStanding(t *testing.T) {
+	const burstLength = 1000
+	d := newDriver()
+	d.Window.Charge(Cost{Total: 2 * InitialSize})
+	d.refuseOperation(&testOperation{}, CauseTimeout)
+	d.runSteps(time.Millisecond, 0, func() { d.admitOperations(burstLength, 1, 1) })
+	if d.Queue.GetLength() != burstLength {
+		t.Fatalf("%d operations of the first burst wait; expected %d", d.Queue.GetLength(), burstLength)
+	}
+	d.time = maxBurstDuration
+	if d.runSteps(time.Millisecond, 0, func() { d.admitOperations(burstLength, 1, 1) }); len(d.refused) != 1+burstLength {
+		t.Errorf("%d operations of the second burst are refused; expected %d", len(d.refused)-1, burstLength)
+	}
+}

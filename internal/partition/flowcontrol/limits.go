@@ -15,6 +15,8 @@ const (
 	OverloadDelay = 50 * time.Millisecond
 	// linkTarget is the wait for a link above which the window shrinks.
 	linkTarget = 30 * time.Millisecond
+	// minorityOwnTarget is the lowest target for the own delay while no majority is saturated. The other sites' writes cause most of that delay.
+	minorityOwnTarget = 150 * time.Millisecond
 	// maxOwnDelay stops all starts. A write behind a longer backlog would often time out, with an unknown outcome.
 	maxOwnDelay = 600 * time.Millisecond
 	// maxRunQueueDelay bounds the part of client connections in the signal. Their wait alone must not stop all starts.
@@ -47,7 +49,7 @@ var regulations = [...]regulation{
 	},
 	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog.
 	sheddingHotSlots: {
-		targets:      Delays{Majority: 7400 * time.Microsecond, Own: 40 * time.Millisecond, Link: linkTarget},
+		targets:      Delays{Majority: 7800 * time.Microsecond, Own: 40 * time.Millisecond, Link: linkTarget},
 		decreaseTime: time.Second, releaseTime: 80 * time.Millisecond, minQueueLength: 24 * quantum, overdraft: 1024,
 	},
 }
@@ -58,9 +60,15 @@ const (
 	InitialSize, minSize = 2048, 64
 	// maxDecrease is below 1, so that operations keep starting while the window shrinks.
 	maxDecrease = 0.75
-	// Without an excess, each executed unit adds minGain, probingGain times the relative distance from the last rate that had one,
-	// and up to recoveryGain as the congestion falls. It adds up to slowStartGain while there is neither congestion nor shedding.
-	minGain, probingGain, recoveryGain, maxProbingGain, slowStartGain = 0.02, 0.2, 0.08, 0.5, 5
+	// An operation takes more than lowestRoundTripCount round trips, with its flushes and its release.
+	lowestRoundTripCount = 1.2
+	// Without an excess, each executed unit adds minGain, and gainPerQuietSecond for each second since the last excess, up to
+	// maxProbingGain. It adds up to slowStartGain while there is neither congestion nor shedding.
+	minGain, gainPerQuietSecond, maxProbingGain, slowStartGain = 0.04, 0.25, 0.5, 5
+	// The size then also allows the highest rate of about provenRateDecayTime, less restoreDiscount of it at the target, up to
+	// restoredHeadroom times the cost in flight. A burst of starts counts for up to maxSurplusDuration.
+	restoreDiscount, restoredHeadroom       = 0.6, 1.5
+	provenRateDecayTime, maxSurplusDuration = 8 * time.Second, 100 * time.Millisecond
 	// Operations that fill the window for stallTimeout without a delay wait for a site, a partition or a clock. Each interval then multiplies the size by stallGrowth.
 	stallTimeout, stallGrowth = 250 * time.Millisecond, 1.06
 	// The growth is divided by Feedback.WriteShare, within these bounds.
@@ -91,8 +99,8 @@ const (
 	expiryInterval = 20 * time.Millisecond
 	// A refusal shows that the clients do not slow down, and starts shedding. The wait is then at most sheddingWait.
 	sheddingWait = 100 * time.Millisecond
-	// The queue is then short: one operation for shortQueueDivisor units in flight.
-	shortQueueDivisor = 32
+	// A queue that has not been empty for maxBurstDuration is then short: one operation for shortQueueDivisor units in flight.
+	maxBurstDuration, shortQueueDivisor = 250 * time.Millisecond, 32
 	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
 	SheddingDuration, idleTimeout = 500 * time.Millisecond, 50 * time.Millisecond
 	// A read waits for the disk for maxDiskWait, so the later operations of its session do not reach MaxWait.

@@ -2,7 +2,6 @@ package flowcontrol
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -46,18 +45,20 @@ type Window struct {
 	gain float64
 	// congestion rises with each excess delay, and falls with time.
 	congestion time.Duration
-	// stallDuration is the time for which the window has been about full without an execution.
-	stallDuration time.Duration
+	// stallDuration is the time for which the window has been about full without an execution, and quietDuration that without an excess delay.
+	stallDuration, quietDuration time.Duration
 	// overdraft is the cost by which the slots that are not hot may exceed size.
 	overdraft int
 	// isLimitedByLinks is set if the last excess delay was that of the links.
 	isLimitedByLinks bool
-	// releaseRate is the mean cost released in a second, and capacity its value when an excess delay last began, or zero.
-	releaseRate, capacity float64
+	// releaseRate is the mean cost released in a second, and provenRate its recent maximum without an excess delay.
+	releaseRate, provenRate float64
+	// surplusCost is that by which the recent starts have exceeded the rate of restoreRate.
+	surplusCost float64
 
 	// These cover the time since updateTime.
-	peakCost, releasedCost int
-	updateTime             time.Duration
+	peakCost, startedCost, releasedCost int
+	updateTime                          time.Duration
 }
 
 func newWindow() Window {
@@ -101,7 +102,7 @@ func (w *Window) isHot(slot uint16) bool {
 func (w *Window) Charge(cost Cost) {
 	w.inFlightCost, w.localCost = w.inFlightCost+cost.Total, w.localCost+cost.Local
 	w.slotCosts[cost.Slot] += int32(cost.Total)
-	w.peakCost = max(w.peakCost, w.inFlightCost)
+	w.peakCost, w.startedCost = max(w.peakCost, w.inFlightCost), w.startedCost+max(cost.Total, 0)
 }
 
 // Release follows the answer to an operation. Only an execution is evidence of capacity.
@@ -123,7 +124,7 @@ func (w *Window) Release(cost Cost, isExecuted bool) {
 
 // getLowestSize is below the cost that the recent rate keeps in flight without a queue. An outdated delay thus idles no replica.
 func (w *Window) getLowestSize() float64 {
-	return max(w.releaseRate*w.feedback.RoundTrip.Seconds()-float64(w.overdraft), minSize)
+	return max(w.releaseRate*w.feedback.RoundTrip.Seconds()*lowestRoundTripCount-float64(w.overdraft), minSize)
 }
 
 // advanceRelease makes answered cost available once the majority has probably executed it too.
@@ -139,34 +140,48 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	if w.stallDuration += elapsed; w.releasedCost > 0 || float64(w.inFlightCost)*stallGrowth*stallGrowth < w.size {
 		w.stallDuration = 0
 	}
-	w.feedback, w.updateTime, w.peakCost, w.releasedCost = feedback, now, w.inFlightCost, 0
+	w.provenRate *= 1 - float64(elapsed)/float64(provenRateDecayTime)
+	w.surplusCost += float64(w.startedCost)
+	w.feedback, w.updateTime, w.peakCost, w.startedCost, w.releasedCost = feedback, now, w.inFlightCost, 0, 0
 
 	targets := regulations[shedding].targets
-	w.overdraft = regulations[shedding].overdraft
+	if w.overdraft = regulations[shedding].overdraft; !feedback.IsMajoritySaturated {
+		targets.Own = max(targets.Own, minorityOwnTarget)
+	}
 	processorExcess := max(feedback.Majority-targets.Majority, feedback.Own-targets.Own, 0)
 	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
-		if w.gain >= 0 {
-			w.capacity = w.releaseRate
-		}
 		// A small excess must undo the growth that a small deficit allows, or the delay would settle far above its target.
-		smallDecrease := minGain * min(2*float64(excess)/float64(targets.Majority), 1)
+		smallDecrease := minGain * min(float64(excess)/float64(targets.Majority), 0.5)
 		w.gain = -min(smallDecrease+float64(excess)/float64(regulations[shedding].decreaseTime), maxDecrease)
 		w.congestion, w.isLimitedByLinks = min(w.congestion+excessWeight*excess, maxCongestion), excess > processorExcess
+		w.quietDuration, w.surplusCost = 0, 0
 		w.reduceUnusedSize(max(congestedHeadroom*usedCost, w.getLowestSize()), float64(excess)/float64(unusedSizeExcess))
 		return
 	}
-	w.congestion = max(w.congestion-elapsed, 0)
+	w.congestion, w.quietDuration = max(w.congestion-elapsed, 0), w.quietDuration+elapsed
 	w.reduceUnusedSize(max(idleHeadroom*usedCost, InitialSize), float64(elapsed)/float64(idleDecayTime))
-	// The growth is slowest at the rate of the last excess. Each site grows by about as many units, which equalizes their shares.
-	distance := math.Abs(w.releaseRate-w.capacity) / max(w.capacity, 1)
-	w.gain = min(minGain+probingGain*distance+recoveryGain*(1-float64(w.congestion)/float64(maxCongestion)), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), maxWriteShare)
-	w.gain *= 1 - float64(feedback.Majority)/float64(targets.Majority)
+	w.provenRate = max(w.provenRate, w.releaseRate)
+	usedTargetShare := float64(feedback.Majority) / float64(targets.Majority)
+	w.restoreRate((1-restoreDiscount*usedTargetShare)*w.provenRate, elapsed, usedCost)
+	// Each site grows by about as many units, which equalizes their shares.
+	w.gain = min(minGain+gainPerQuietSecond*w.quietDuration.Seconds(), maxProbingGain) / min(max(feedback.WriteShare, minWriteShare), maxWriteShare)
+	w.gain *= 1 - usedTargetShare
 	if !w.IsCongested() && shedding == notShedding {
 		if w.size, w.isLimitedByLinks = max(w.size, InitialSize), false; w.stallDuration > stallTimeout {
 			w.size *= stallGrowth
 		}
 		w.gain = max(w.gain, slowStartGain*(1-float64(max(feedback.Majority, feedback.Own))/float64(targets.Majority)))
 	}
+}
+
+// restoreRate adds the size that the starts lack for rate. Most delays on shared machines are pauses, after which
+// the capacity is as before. A link that has become slower would need too long to drain a wrong guess.
+func (w *Window) restoreRate(rate float64, elapsed time.Duration, usedCost float64) {
+	w.surplusCost = min(w.surplusCost-rate*elapsed.Seconds(), rate*maxSurplusDuration.Seconds())
+	if !w.isLimitedByLinks && w.quietDuration > filterLength*updateInterval { // One short cycle in a backlog lowers the delay for that long.
+		w.size = max(w.size, min(w.size-w.surplusCost, restoredHeadroom*usedCost+rate*elapsed.Seconds()))
+	}
+	w.surplusCost = max(w.surplusCost, 0)
 }
 
 // reduceUnusedSize removes fraction of the size above usableSize.
