@@ -135,8 +135,12 @@ func TrimPiece(timeBounded []byte) []byte {
 func UsesVerdicts(timeBounded []byte) bool {
 	decoder := codec.NewDecoder(timeBounded)
 	decodeTimeBounds(decoder, new(interval))
-	header := decoder.GetBytes()
-	return codec.HasVersion(header, piecePayloadVersion) && header[0]&pieceFlagUsesVerdicts != 0
+	return IsSeparablePiece(decoder.GetBytes())
+}
+
+// IsSeparablePiece is UsesVerdicts for a payload without time bounds.
+func IsSeparablePiece(payload []byte) bool {
+	return codec.HasVersion(payload, piecePayloadVersion) && payload[0]&pieceFlagUsesVerdicts != 0
 }
 
 // FindTokenKey returns the key that orders the token of a piece that exchanges verdicts, if that is its assembler.

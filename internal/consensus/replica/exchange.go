@@ -30,6 +30,10 @@ func (h transactionHost) GetDecidedPosition() order.Position {
 
 func (h transactionHost) MaySend() bool { return !h.replica.isHalted() && h.replica.maySendInputs() }
 
+func (h transactionHost) MayProgress() bool {
+	return h.replica.links.hasQuorum() && (!h.replica.isSuspensionStalled() || h.replica.selectStallOutcome() == OutcomeOverloaded)
+}
+
 func (h transactionHost) HasLinkBudget(site knowledge.Site) bool {
 	return h.replica.getSendBudget == nil || h.replica.peers[site].linkBudget > 0
 }

@@ -13,10 +13,15 @@ import (
 // InitialPieceWindow is the number of pieces on one key that a site accepts at once.
 const InitialPieceWindow = transaction.InitialWindow
 
-// exceedsPieceWindow reports whether a piece on keys must be refused.
-func (r *Replica) exceedsPieceWindow(keys []order.KeyHash) bool {
+// exceedsPieceWindow reports whether a piece on keys must be refused. The frontier precedes the decisions by half a round trip, which
+// is no backlog. Pieces that exchange rows need that early warning, since a burst of them can take longer than their timeout.
+func (r *Replica) exceedsPieceWindow(keys []order.KeyHash, submitted *Transaction) bool {
+	reference := r.positions.frontier
+	if submitted.IsSeparable {
+		reference = r.transactions.decided
+	}
 	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
-		return r.transactions.windows.IsExceeded(key, r.positions.frontier, func(bound order.Position) bool {
+		return r.transactions.windows.IsExceeded(key, reference, func(bound order.Position) bool {
 			queue := r.scheduler.GetQueue(key)
 			return len(queue) > 0 && queue[0].Position.IsBefore(bound)
 		})
@@ -78,6 +83,9 @@ func (r *Replica) findBackloggedKey(keys []order.KeyHash, limit time.Duration) (
 
 // isQueuedBehindPieces reports whether q has waited for its partners, its predecessors or the queues of its keys while pieces executed.
 func (r *Replica) isQueuedBehindPieces(q *request) bool {
+	if r.isRefusedForPartner(&q.Request) && r.selectStallOutcome() == OutcomeOverloaded {
+		return true
+	}
 	if q.Transaction != nil {
 		return r.transactions.exchange.ArePartnersExecuting(q.Transaction.Partitions, q.arrivalTime)
 	}

@@ -69,11 +69,14 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case r.GetSlotTable().Supersedes(submitted.Claims):
 		submitted.Done(Result{Outcome: OutcomeMoved})
 		return
-	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum(), r.isRefusedForPartner(&submitted):
+	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum():
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
+	case r.isRefusedForPartner(&submitted):
+		submitted.Done(Result{Outcome: r.selectStallOutcome()})
+		return
 	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes,
-		submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction)):
+		submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys, submitted.Transaction) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction)):
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
 	case submitted.Transaction != nil:
@@ -161,7 +164,7 @@ func (r *Replica) assignRequests() {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
 		if r.isRefusedForPartner(&q.Request) {
-			q.deliverResult(OutcomeNoQuorum, nil)
+			q.deliverResult(r.selectStallOutcome(), nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
 			if q.hasUnfinishedPredecessor() && !r.requests.bypassRefusedPiece(q) {

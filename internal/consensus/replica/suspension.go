@@ -98,7 +98,17 @@ func (r *Replica) HasStalledProposal(isSelected func(payload []byte) bool) bool 
 	return r.isSuspensionStalled() && r.findCompletePosition(isSelected) != r.positions.stable
 }
 
-// isRefusedForPartner reports whether a request would wait for a partner that has no majority (rule X14).
+// selectStallOutcome returns the answer to a request for which isRefusedForPartner holds. A census or a backlog can stall a partner that has a majority.
+func (r *Replica) selectStallOutcome() Outcome {
+	if first := r.transactions.suspension.GetFirst().Proposal; first.isPiece {
+		if c := r.findPiece(first); c != nil && r.transactions.exchange.MayLackMajority(c) {
+			return OutcomeNoQuorum
+		}
+	}
+	return OutcomeOverloaded
+}
+
+// isRefusedForPartner reports whether a request would wait for a partner that has made no progress for the failover timeout (rule X14).
 func (r *Replica) isRefusedForPartner(q *Request) bool {
 	return r.isSuspensionStalled() && r.IsBlocked(q.Keys, q.Payload)
 }

@@ -38,6 +38,9 @@ func (x *Exchange) sendAnswer(asked *query, reply answer) {
 func (x *Exchange) receiveQuery(asked *query) {
 	known := cmp.Or(x.table.pending[asked.attempt], x.table.finished.findValue(asked.attempt))
 	isAnswered := known != nil && x.answerFromSubtransaction(asked, known)
+	if asked.producer.Partition == x.options.Partition && x.usesVerdicts && asked.waitDuration > SuspensionDelay/2 && x.host.MayProgress() {
+		x.sendAnswer(asked, answer{kind: answerMajority})
+	}
 	switch position := asked.getPosition(asked.producer); {
 	case asked.producer.Partition != x.options.Partition:
 		if asked.attempt != 0 {

@@ -49,6 +49,8 @@ type ExchangeHost interface {
 	HasLinkBudget(site knowledge.Site) bool
 	// MaySend is false while no message may leave (rules 16 and L7).
 	MaySend() bool
+	// MayProgress reports whether this replica has a majority, and is not stalled by a partner that may lack one.
+	MayProgress() bool
 	// HastenFrontier reports that a partner waits for the frontier to reach position.
 	HastenFrontier(position order.Position)
 	// ResumeSubtransaction reports that a pending subtransaction may have become runnable or void.
@@ -86,6 +88,8 @@ type partner struct {
 	inputAt time.Duration
 	// suppliedAt is the arrival of the last new answer from any site, or zero.
 	suppliedAt time.Duration
+	// majorityAt is the arrival of its last answerMajority, or zero.
+	majorityAt time.Duration
 	floor      order.Position
 	report     report
 	// evaluated is that of the last report of its replica at this site.

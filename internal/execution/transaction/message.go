@@ -60,6 +60,7 @@ const (
 	answerCollected
 	answerFloor
 	answerConditionalInput // a verdict that holds if its conditions take effect (rule V6)
+	answerMajority         // the producer is late, but neither it nor a partner for which it waits lacks a majority
 	answerKindCount
 )
 

@@ -123,16 +123,35 @@ func (x *Exchange) buildQuery(s *Subtransaction, producerIndex int, now time.Dur
 func (x *Exchange) receiveAnswer(received *answer, isFromPartner bool) {
 	producer := x.getPartner(received.producer)
 	if isFromPartner {
-		if producer.answeredAt = x.host.GetMonotonic(); received.hasInput() {
-			producer.inputAt = producer.answeredAt
-		}
 		x.sendToPeer(received.site, &item{kind: itemAnswer, answer: *received}) // if that peer's query was forwarded
+	}
+	now := x.host.GetMonotonic()
+	if received.kind == answerMajority {
+		producer.majorityAt = now
+		return
+	}
+	if isFromPartner {
+		if producer.answeredAt = now; received.hasInput() {
+			producer.inputAt = now
+		}
 	}
 	if received.kind != answerFloor {
 		x.applyAnswer(received)
 	} else if producer.floor.IsBefore(received.floor) {
 		producer.floor = received.floor
 	}
+}
+
+// MayLackMajority reports whether s waits for a partner that has not answered the last few queries with answerMajority.
+func (x *Exchange) MayLackMajority(s *Subtransaction) bool {
+	since, needsLongerInput := x.host.GetMonotonic()-3*suspendedQueryInterval, s.HasPartnerInputs()
+	for index, producer := range s.envelope.Participants {
+		isAwaited := index != s.ownIndex && !s.isVoid && !s.IsRunnable() && (s.inputs[index] == nil || needsLongerInput)
+		if isAwaited && x.getPartner(producer.Partition).majorityAt <= max(since, s.coveredAt) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *query) getPosition(p Participant) order.Position {

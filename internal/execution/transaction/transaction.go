@@ -26,6 +26,8 @@ type Transaction struct {
 	ID uint64
 	// Partitions are the participants, in ascending order.
 	Partitions []slotmap.PartitionID
+	// IsSeparable is set if the first attempt uses verdicts. It affects only admission.
+	IsSeparable bool
 }
 
 // failInvariant stops the process, because a replica with inconsistent state must neither publish inputs nor answer.

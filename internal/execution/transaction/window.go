@@ -11,7 +11,7 @@ import (
 const (
 	// InitialWindow is the number of subtransactions by which those in flight may exceed those that have recently executed.
 	InitialWindow = 512
-	// backloggedWindow replaces it while the key's queue is over maxKeyBacklog behind the frontier.
+	// backloggedWindow replaces it while the key's queue is over maxKeyBacklog behind a reference position.
 	backloggedWindow = 32
 	maxKeyBacklog    = 100 * time.Millisecond
 	// targetKeyBacklog is added to the round for the period of recent executions, and so is the backlog under overload.
@@ -29,13 +29,13 @@ type window struct {
 type Windows map[order.KeyHash]window
 
 // IsExceeded reports whether a subtransaction on key must be refused. hasProposalBefore reports whether the queue of key starts before a position.
-func (windows Windows) IsExceeded(key order.KeyHash, frontier order.Position, hasProposalBefore func(order.Position) bool) bool {
+func (windows Windows) IsExceeded(key order.KeyHash, reference order.Position, hasProposalBefore func(order.Position) bool) bool {
 	w := windows[key]
 	excessCount := w.inFlightCount - int(w.executedCount)
 	if excessCount < backloggedWindow {
 		return false
 	}
-	return excessCount > InitialWindow || hasProposalBefore(order.Position{Epoch: frontier.Epoch, Timestamp: frontier.Timestamp.Add(-maxKeyBacklog)})
+	return excessCount > InitialWindow || hasProposalBefore(order.Position{Epoch: reference.Epoch, Timestamp: reference.Timestamp.Add(-maxKeyBacklog)})
 }
 
 // AddRequest counts a subtransaction until RemoveRequest.

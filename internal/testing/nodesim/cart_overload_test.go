@@ -37,7 +37,9 @@ func (p procedure) countReplies(rate int, duration time.Duration, buildRequest f
 	counts := map[string]int{}
 	for _, reply := range replies {
 		text, err := reply.Text()
-		if err != nil {
+		if _, isArray := reply.Val().([]any); isArray {
+			text = "OK"
+		} else if err != nil {
 			text, _, _ = strings.Cut(err.Error(), " ")
 		}
 		counts[text]++
@@ -81,13 +83,22 @@ func TestPartnerOutageRefusesNoWriteOnOtherKeys(t *testing.T) {
 }
 
 func TestHotCartsOnBusyProcessorsAreOnlyRefused(t *testing.T) {
+	checkOverloadOfHotCarts(t, 40, "MSET", "{b}hot", 1, "{a}hot", 1)
+}
+
+// The processors execute the first window of each site within the timeout, as admission requires.
+func TestSeparableHotCartsOnBusyProcessorsAreOnlyRefused(t *testing.T) {
+	checkOverloadOfHotCarts(t, 20, "FCALL", "onetrip_exec", 2, "{b}hot", "{a}hot", 3, "SET", 1, "x", 3, "SET", 2, "x")
+}
+
+func checkOverloadOfHotCarts(t *testing.T, slowdown int, request ...any) {
 	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		const cartRate, seconds = 3000, 4
 		time.Sleep(settlingDuration)
-		p.setSlowdowns(40)
-		counts := p.countReplies(cartRate, seconds*time.Second, func(int) []any { return []any{"MSET", "{b}hot", 1, "{a}hot", 1} })
-		if counts["OK"] == 0 {
-			t.Fatal("no cart was executed")
+		p.setSlowdowns(slowdown)
+		counts := p.countReplies(cartRate, seconds*time.Second, func(int) []any { return request })
+		if counts["OK"] == 0 || counts["OVERLOADED"] == 0 {
+			t.Fatalf("the carts have the replies %v; expected an overload in which some execute", counts)
 		}
 		if counts["OK"]+counts["OVERLOADED"] < cartRate*seconds {
 			t.Errorf("the carts have the replies %v; expected only OK and OVERLOADED", counts)

@@ -27,7 +27,7 @@ func (m *machine) GetJournalBytes() int {
 // WaitForStore implements replica.Backlog. Under Options.HasLongRows it fails a quarter of the calls.
 func (m *machine) WaitForStore() bool {
 	m.checkAccess()
-	return !m.node.cluster.options.HasLongRows || m.node.cluster.drawDuration(100) >= 25
+	return !m.node.IsStoreStalled && (!m.node.cluster.options.HasLongRows || m.node.cluster.drawDuration(100) >= 25)
 }
 
 // LoadLongRows implements replica.Backlog. Under Options.HasLongRows it takes loadStepCount calls.

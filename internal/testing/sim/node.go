@@ -26,6 +26,8 @@ type Node struct {
 	TransferLatency time.Duration
 	// ClockSkew is added to the protocol clock, which is unsynchronized for ClockDelay after Start.
 	ClockSkew, ClockDelay time.Duration
+	// IsStoreStalled stops execution.
+	IsStoreStalled bool
 
 	cluster *Cluster
 	site    knowledge.Site

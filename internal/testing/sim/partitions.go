@@ -51,6 +51,7 @@ func (p *Partitions) Submit(site knowledge.Site, roundCount int, pieces map[slot
 			t.Partitions, t.usesVerdicts = append(t.Partitions, c.partition), t.usesVerdicts && command.PaddingBytes == 0 && !command.IsRead
 		}
 	}
+	t.IsSeparable = t.usesVerdicts
 	for _, partition := range t.Partitions {
 		command := pieces[partition]
 		command.transaction = t
