@@ -5,7 +5,7 @@ var changeFeedMutations = []mutation{
 	{"rule F1: a batch passes a suspended proposal", "readBlock",
 		"selectLater(r.batch.Through, h.complete)", "selectLater(r.batch.Through, h.checkpoint)",
 		"storage/changestore.TestBatchWaitsForASuspendedProposal"},
-	{"rule F1: a batch spans a gap", "ReadBatch",
+	{"rule F1: a batch spans a gap", "readLog",
 		"index > first && log.segments[index].isRunStart", "index < first",
 		"storage/changestore.TestReadEndsAtAGap"},
 	{"rule F1: a batch skips a damaged block", "readSegment",

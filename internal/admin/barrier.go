@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 // The range of BarrierRequest.MaxReplyDelay.
@@ -25,6 +26,8 @@ type Barrier struct {
 	// IsLate means that a partition has passed the barrier after the MaxReplyDelay of another. No other field is then set.
 	IsLate    bool          `json:"is_late,omitempty"`
 	Positions cut.Positions `json:"positions"`
+	// NextPartition is above the ID of each partition so far. The lower ones that Positions lacks are retired.
+	NextPartition slotmap.PartitionID `json:"next_partition"`
 	// Age is at most the time from that instant to the response.
 	Age time.Duration `json:"age_ns"`
 	// Clocks has the interval of the true time of each partition, as of the response.

@@ -116,7 +116,8 @@ type RowRead struct {
 type ChangeRead struct {
 	Partition slotmap.PartitionID `json:"partition"`
 	After     order.Position      `json:"after"`
-	// Slots are those of the cut that the changes follow.
+	// Slots are those of the cut that the changes follow. Without them, which needs cluster version 3, the changes continue
+	// through slot migrations, and have the marker rows of those.
 	Slots slotmap.Table `json:"slots"`
 }
 

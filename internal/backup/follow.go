@@ -17,6 +17,8 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/changelog"
 	"github.com/vurelia/onetrip/internal/backup/changestream"
+	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -72,7 +74,10 @@ func FollowBackup(ctx context.Context, options Options, directory string, onFoll
 type follower struct {
 	cluster   *cluster
 	directory string
-	log       *changelog.Writer
+	base      cut.Cut
+	// isFollowed is owned by followMembers, once that runs.
+	isFollowed map[slotmap.PartitionID]bool
+	log        *changelog.Writer
 	// clock dates the changes of a cluster at version 2. A later one has barriers instead.
 	clock    *referenceClock
 	barriers *barrierLogger
@@ -89,7 +94,7 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 	if err := diskfile.CreateDirectory(cmp.Or(d.cluster.directories, vfs.Default), filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
-	f := &follower{cluster: d.cluster, directory: directory}
+	f := &follower{cluster: d.cluster, directory: directory, base: d.cut.Cut, isFollowed: map[slotmap.PartitionID]bool{}}
 	if f.log, err = changelog.CreateWriter(directory, d.cut.Cut); err != nil {
 		return nil, err
 	}
@@ -104,13 +109,37 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 		f.clock.compareClocks(ctx, admin.IdleTimeout)
 		f.streams.Go(func() { f.clock.runComparisons(f.ctx) })
 	}
-	for _, id := range ids {
-		f.streams.Go(func() {
-			f.cancel(f.followPartition(admin.ChangeRead{Partition: id, After: d.cut.Positions[id], Slots: d.cut.Slots}))
-		})
-	}
+	f.startStreams(ids)
 	f.streams.Go(func() { f.cancel(f.followMembers()) })
 	return f, nil
+}
+
+// startStreams starts those of ids that do not run yet. A partition that was created after the cut starts at the zero position.
+func (f *follower) startStreams(ids []slotmap.PartitionID) {
+	for _, id := range ids {
+		if f.isFollowed[id] {
+			continue
+		}
+		read := admin.ChangeRead{Partition: id, After: f.base.Positions[id]}
+		if f.isFollowed[id] = true; f.barriers == nil {
+			read.Slots = f.base.Slots
+		}
+		f.streams.Go(func() {
+			if err := f.followPartition(read); err != nil {
+				f.cancel(err)
+			}
+		})
+	}
+}
+
+// refreshMembers also starts the streams of new partitions, if the backup has barriers.
+func (f *follower) refreshMembers() error {
+	if err := f.cluster.refreshAddresses(f.ctx); err != nil || f.barriers == nil {
+		return err
+	}
+	status, err := queryCluster(f.ctx, f.cluster, admin.Client.GetFeedStatus)
+	f.startStreams(status.Partitions)
+	return err
 }
 
 // followMembers keeps the addresses current while nodes are replaced. It fails once no node has answered for so long that
@@ -118,7 +147,7 @@ func startFollower(ctx context.Context, d download, directory string) (_ *follow
 func (f *follower) followMembers() error {
 	for failureTime := (time.Time{}); timer.SleepFor(f.ctx, changeLeaseInterval) == nil; {
 		attemptTime := time.Now()
-		if err := f.cluster.refreshAddresses(f.ctx); err == nil {
+		if err := f.refreshMembers(); err == nil {
 			failureTime = time.Time{}
 		} else if failureTime = cmp.Or(failureTime, attemptTime); time.Since(failureTime) > admin.CutLeaseDuration {
 			return fmt.Errorf("no node of the cluster has answered for %v: %w", admin.CutLeaseDuration, err)
@@ -211,7 +240,7 @@ func (f *follower) findStopTime(ctx context.Context) (time.Time, error) {
 	return f.cluster.getLatestTime(), err
 }
 
-// followPartition returns only if the partition's changes cannot be continued. It waits for an unavailable partition without a timeout.
+// followPartition returns only if the partition's changes are finished, or cannot be continued. It waits for an unavailable partition without a timeout.
 func (f *follower) followPartition(read admin.ChangeRead) error {
 	c := f.cluster
 	var lostTime time.Time
@@ -221,6 +250,9 @@ func (f *follower) followPartition(read admin.ChangeRead) error {
 		err := f.receiveChanges(f.ctx, client, &read)
 		if _, isLocal := errors.AsType[localError](err); isLocal || isRefusal(err) || f.ctx.Err() != nil {
 			return err
+		}
+		if f.barriers != nil && f.log.IsFinished(read.Partition) {
+			return nil
 		}
 		if read.After != initialPosition || isFirstAttempt {
 			lostTime = time.Time{}

@@ -83,9 +83,12 @@ func (f *follower) logBarrier() error {
 	}
 	b.maxReplyDelay = max(b.maxReplyDelay-b.maxReplyDelay/8, admin.MinBarrierReplyDelay)
 	for id, position := range created.Positions {
-		if position.IsBefore(b.last.Positions[id]) { // A later request has overtaken this one.
+		if position.IsBefore(b.last.Positions[id]) || b.last.IsRetired(id) { // A later request has overtaken this one.
 			return nil
 		}
+	}
+	if created.NextPartition < b.last.NextPartition {
+		return nil
 	}
 	clockError := measureClockError(created.Clocks, responseTime)
 	if b.last.Time.IsZero() { // The snapshot is dated now, since only a barrier's response checks this machine's clock.
@@ -94,7 +97,7 @@ func (f *follower) logBarrier() error {
 			return err
 		}
 	}
-	barrier := changestream.Barrier{Time: roundUpTime(responseTime.Add(-created.Age - clockError)), Positions: created.Positions}
+	barrier := changestream.Barrier{Time: roundUpTime(responseTime.Add(-created.Age - clockError)), Positions: created.Positions, NextPartition: created.NextPartition}
 	if !barrier.Time.After(b.last.Time) {
 		barrier.Time = b.last.Time.Add(time.Millisecond)
 	}

@@ -9,12 +9,10 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -113,21 +111,19 @@ func TestRestoreUntilUndoesAMistakenDelete(t *testing.T) {
 	target.expectReply("10", "GET", "{s}stock")
 }
 
-func TestKilledFollowerAndSlotMigrationLeaveRestorableBackups(t *testing.T) {
+func TestKilledFollowerLeavesARestorableBackupAndAnotherOutlastsAResize(t *testing.T) {
 	runInParallel(t)
 	source := startCluster(t, 1)
-	killed, interrupted := startFollowerProcess(source), startFollowerProcess(source)
+	killed, resized := startFollowerProcess(source), startFollowerProcess(source)
 	source.runCommands(buildSetCommands("key", 500)...)
 	until, expected := killed.waitForBarrier(), source.exportLines("")
 	testutil.RequireNoError(t, killed.Process.Kill())
 	killed.waitForExit(-1)
-	interrupted.waitForCoverage(until)
-	resizeContext, cancelResize := context.WithCancel(t.Context())
-	var resize sync.WaitGroup
-	resize.Go(func() { _ = localcluster.ApplyFault(resizeContext, source.GetDataDirectory(), "resize", []string{"2"}) })
-	requireContains(t, interrupted.waitForExit(1), "covers 20", "start a new one", "has moved out of partition 0")
-	cancelResize()
-	resize.Wait()
+	resized.waitForCoverage(until)
+	source.ApplyFault("resize", "2")
+	source.runCommands(buildSetCommands("later", 100)...)
+	testutil.RequireNoError(t, resized.Process.Signal(syscall.SIGTERM))
+	resized.waitForExit(0)
 	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
@@ -143,7 +139,7 @@ func TestKilledFollowerAndSlotMigrationLeaveRestorableBackups(t *testing.T) {
 	testutil.RequireError(t, err, "resume it with --until "+untilText)
 	requireContains(t, target.runExecutable(0, "restore", "--input", killed.directory, "--until", untilText), "resuming", "500 keys")
 	requireEqualLines(t, target.exportLines(""), expected)
-	if manifest, err := CheckBackup(t.Context(), interrupted.directory, io.Discard); err != nil || manifest.KeyCount != 500 {
-		t.Errorf("the backup that the migration ended has the manifest %+v, %v; expected 500 keys", manifest, err)
+	if manifest, err := CheckBackup(t.Context(), resized.directory, io.Discard); err != nil || manifest.KeyCount != 600 {
+		t.Errorf("the backup of the resize has the manifest %+v, %v; expected 600 keys", manifest, err)
 	}
 }

@@ -120,6 +120,14 @@ func decodeSlotMarker(encoded []byte) (marker slotMarker, err error) {
 	return marker, decoder.Finish()
 }
 
+// DecodeImportedVersion returns the version at which a marker row states that its slot is imported, or zero.
+func DecodeImportedVersion(encoded []byte) slotmap.Version {
+	if marker, err := decodeSlotMarker(encoded); err == nil && marker.state == SlotImported {
+		return marker.version
+	}
+	return 0
+}
+
 // getSlotMarker returns the zero marker for a slot that has none.
 func getSlotMarker(state RowReader, slot uint16) (slotMarker, error) {
 	if encoded, isStored := state.Get(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slot)); isStored {

@@ -95,7 +95,8 @@ func (n *node) setUpMembership() {
 	n.upgrader = upgrade.New(upgrade.Dependencies{Logger: n.logger, Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, Agreement: n.agreement})
 	n.bootstrapper = bootstrap.New(bootstrap.Dependencies{Reporter: n.reporter, Views: n.views, Calls: n.calls, Agreement: n.agreement, Upgrader: n.upgrader})
 	n.coordinator = reconfiguration.New(reconfiguration.Dependencies{
-		Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
+		Changes: n.storage.Changes,
+		Self:    n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Reporter: n.reporter, Views: n.views, Calls: n.calls,
 		Agreement: n.agreement, SlotOwners: n.slotOwners, Rebalancer: n.rebalancer, Bootstrapper: n.bootstrapper,
 	})
 	logtransfer.New(logtransfer.Dependencies{

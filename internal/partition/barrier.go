@@ -41,3 +41,8 @@ func (p *Partition) finishFrontierWaits() {
 		return true
 	})
 }
+
+func (p *Partition) hasFencedSlots(epoch order.Epoch) bool {
+	ownership := p.replica.GetEpochOwnership(epoch)
+	return ownership != nil && len(ownership.GetFencedSlots()) > 0
+}

@@ -81,7 +81,12 @@ func (p *Partition) FinishBarrier(ctx context.Context, id PinID) (order.Position
 		if len(h.holds) == 0 {
 			h.revealedPosition = p.replica.GetExecutedPosition()
 		}
-		revealed <- h.revealedPosition
+		// A slot migration copies the rows of a finished epoch, and so reveals them too.
+		if epochStart := (order.Position{Epoch: p.replica.GetStatus().Stable.Epoch}); h.revealedPosition.IsBefore(epochStart) && p.hasFencedSlots(epochStart.Epoch) {
+			revealed <- epochStart
+		} else {
+			revealed <- h.revealedPosition
+		}
 		h.releaseHold(id)
 		return nil
 	}); err != nil {

@@ -37,24 +37,30 @@ func FormatTime(instant time.Time) string {
 // batch. So the proposals up to any time are a prefix, although a new epoch or another replica's clock can lower Time.
 type timeline struct {
 	position order.Position
+	slots    slotVersions
 	// No proposal of a later batch has an effective time below endTime. Both are zero before the first batch.
 	startTime, endTime order.Timestamp
 }
 
 // timelines is the extent of a log.
 type timelines struct {
+	base       cut.Cut
 	partitions map[slotmap.PartitionID]*timeline
 	// hasBarriers means that the barriers determine the coverage, and not the times of the batches.
 	hasBarriers bool
+	// lastBarrier tells which partitions are retired.
+	lastBarrier changestream.Barrier
 	// pendingBarriers lack changes, or follow one that does. barrierCoverage spans the others.
 	pendingBarriers []*changestream.Barrier
 	barrierCoverage Coverage
 }
 
 func newTimelines(base cut.Cut) *timelines {
-	created := &timelines{partitions: map[slotmap.PartitionID]*timeline{}}
+	created := &timelines{base: base, partitions: map[slotmap.PartitionID]*timeline{}}
 	for _, run := range base.Slots {
-		created.partitions[run.Owner] = &timeline{position: base.Positions[run.Owner]}
+		if created.partitions[run.Owner] == nil {
+			created.partitions[run.Owner] = &timeline{position: base.Positions[run.Owner], slots: newSlotVersions(base.Slots, run.Owner)}
+		}
 	}
 	return created
 }
@@ -67,6 +73,9 @@ func ListPartitions(base cut.Cut) []slotmap.PartitionID {
 // addBatch refuses a gap or a repetition (rule X20).
 func (t *timelines) addBatch(batch *changestream.Batch) error {
 	line := t.partitions[batch.Partition]
+	if t.hasBarriers {
+		line = t.getTimeline(batch.Partition)
+	}
 	if line == nil || batch.After != line.position {
 		return fmt.Errorf("the changes of partition %d after position %v do not continue the earlier ones", batch.Partition, batch.After)
 	}
@@ -76,6 +85,7 @@ func (t *timelines) addBatch(batch *changestream.Batch) error {
 	line.position, line.endTime = batch.Through, max(line.endTime, batch.ThroughTime)
 	for index := range batch.Proposals {
 		line.endTime = max(line.endTime, batch.Proposals[index].Time)
+		line.slots.applyMarkers(&batch.Proposals[index], func(uint16, slotmap.Version) {})
 	}
 	return nil
 }

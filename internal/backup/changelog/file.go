@@ -18,6 +18,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/changestream"
 	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
@@ -101,6 +102,13 @@ func (w *Writer) appendFrame(encoded []byte, updateTimelines func() error) error
 		w.byteCount += int64(len(frame))
 	}
 	return w.err
+}
+
+// IsFinished reports whether partition id is retired, and the log needs no further change of it.
+func (w *Writer) IsFinished(id slotmap.PartitionID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.timelines.isFinished(id)
 }
 
 // Sync makes the appended batches durable, and returns their coverage and size. Calls must not overlap.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -34,7 +35,13 @@ type extent struct {
 	length, changeCount int
 }
 
-// bucket has the changes of one range of slots, in position order: those of extents, and then those of buffer.
+// bucketKey selects the changes of the slots of one range, by its first slot, that have one version.
+type bucketKey struct {
+	firstSlot uint16
+	version   slotmap.Version
+}
+
+// bucket has the changes of one bucketKey and partition, in position order: those of extents, and then those of buffer.
 type bucket struct {
 	extents     []extent
 	buffer      []byte
@@ -45,6 +52,10 @@ type bucket struct {
 type partitionState struct {
 	tokenBound              []byte
 	unixOffset, legacyDelay time.Duration
+	slots                   slotVersions
+	buckets                 map[bucketKey]*bucket
+	// imports has each slot that the partition has imported, with its version.
+	imports []slotmap.Run
 }
 
 // Replay has the changes of a Log up to some positions, divided by ranges of slots.
@@ -53,8 +64,9 @@ type Replay struct {
 	compressor   *zstd.Encoder
 	spillFile    *os.File
 	spilledBytes atomic.Int64
-	buckets      [slotmap.SlotCount]*bucket
-	partitions   map[slotmap.PartitionID]*partitionState
+	// firstSlots has the first slot of the range of each slot.
+	firstSlots [slotmap.SlotCount]uint16
+	partitions map[slotmap.PartitionID]*partitionState
 }
 
 // PrepareReplay divides the changes through positions by ranges, which cover all slots and lie in one partition each.
@@ -66,15 +78,17 @@ func (l *Log) PrepareReplay(ctx context.Context, positions cut.Positions, ranges
 	}
 	r := &Replay{log: l, compressor: compressor, spillFile: spillFile, partitions: map[slotmap.PartitionID]*partitionState{}}
 	for _, slots := range ranges {
-		shared := new(bucket)
 		for slot := slots.FirstSlot; slot <= slots.LastSlot; slot++ {
-			r.buckets[slot] = shared
+			r.firstSlots[slot] = slots.FirstSlot
 		}
 	}
 	included, frameCount := map[slotmap.PartitionID][]frameSummary{}, 0
 	for id, frames := range l.frames {
 		end, _ := slices.BinarySearchFunc(frames, positions[id], func(frame frameSummary, position order.Position) int { return frame.after.Compare(position) })
-		r.partitions[id], included[id], frameCount = new(partitionState), frames[:end], frameCount+end
+		included[id], frameCount = frames[:end], frameCount+end
+	}
+	for _, id := range slices.Concat(ListPartitions(l.base), slices.Collect(maps.Keys(included))) {
+		r.partitions[id] = &partitionState{slots: newSlotVersions(l.base.Slots, id), buckets: map[bucketKey]*bucket{}}
 	}
 	bar := progress.StartBar(progressOutput, "read changes", int64(frameCount), "batches")
 	group, ctx := errgroup.WithContext(ctx)
@@ -92,7 +106,24 @@ func (l *Log) PrepareReplay(ctx context.Context, positions cut.Positions, ranges
 	}
 	err = group.Wait()
 	bar.Finish(err)
-	return r, err
+	return r, cmp.Or(err, r.checkImports())
+}
+
+// checkImports returns an error unless the changes have each version of each slot, up to its last.
+func (r *Replay) checkImports() error {
+	var imports []slotmap.Run
+	for _, state := range r.partitions {
+		imports = append(imports, state.imports...)
+	}
+	slices.SortFunc(imports, func(a, b slotmap.Run) int { return cmp.Compare(a.Version, b.Version) })
+	versions := map[uint16]slotmap.Version{}
+	for _, slot := range imports {
+		if previous := max(versions[slot.First], r.log.base.Slots.FindRun(slot.First).Version); slot.Version > previous+1 {
+			return fmt.Errorf("%s lacks the changes of slot %d between its versions %d and %d", r.log.file.Name(), slot.First, previous, slot.Version)
+		}
+		versions[slot.First] = slot.Version
+	}
+	return nil
 }
 
 func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
@@ -106,6 +137,11 @@ func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
 		if through.IsBefore(proposal.Position) {
 			break
 		}
+		if state.slots.applyMarkers(&proposal, func(slot uint16, version slotmap.Version) {
+			state.imports = append(state.imports, slotmap.Run{First: slot, Last: slot, Version: version})
+		}) {
+			continue
+		}
 		for index := range proposal.Changes {
 			change := &proposal.Changes[index]
 			if string(change.StorageKey) == rowformat.TokenBoundKey {
@@ -113,8 +149,8 @@ func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
 				continue
 			}
 			// The rows of other slots are an unfinished copy, or the deletion of a former one.
-			if err = rowformat.ValidateStorageKey(change.StorageKey); err == nil && r.log.base.Slots.FindRun(change.GetSlot()).Owner == batch.Partition {
-				err = r.addChange(change)
+			if err = rowformat.ValidateStorageKey(change.StorageKey); err == nil && state.slots[change.GetSlot()] != 0 {
+				err = r.addChange(state, change)
 			}
 			if err != nil {
 				return err
@@ -124,8 +160,13 @@ func (r *Replay) addFrame(frame frameSummary, through order.Position) error {
 	return nil
 }
 
-func (r *Replay) addChange(change *changehistory.RowChange) error {
-	b := r.buckets[change.GetSlot()]
+func (r *Replay) addChange(state *partitionState, change *changehistory.RowChange) error {
+	key := bucketKey{r.firstSlots[change.GetSlot()], state.slots[change.GetSlot()]}
+	b := state.buckets[key]
+	if b == nil {
+		b = new(bucket)
+		state.buckets[key] = b
+	}
 	encoder := codec.NewEncoder(b.buffer)
 	changehistory.SerializeRowChange(encoder, change)
 	if b.buffer, b.changeCount = encoder.GetBytes(), b.changeCount+1; len(b.buffer) < spillBytes {
@@ -146,8 +187,10 @@ func (r *Replay) ScanRows(slots rowstream.SlotRange, scanSnapshot func(visit fun
 		rows[string(row.StorageKey)] = slices.Clone(row.ShiftTimes(order.ConvertDuration(-state.unixOffset)).Value)
 		return nil
 	})
-	if err == nil {
-		err = r.applyBucket(r.buckets[slots.FirstSlot], rows)
+	for _, b := range r.listBuckets(slots.FirstSlot) {
+		if err == nil {
+			err = r.applyBucket(b, rows)
+		}
 	}
 	if err != nil {
 		return err
@@ -162,6 +205,20 @@ func (r *Replay) ScanRows(slots rowstream.SlotRange, scanSnapshot func(visit fun
 		return err == nil
 	})
 	return err
+}
+
+// listBuckets returns those of a range by ascending version. Two with one version have different slots.
+func (r *Replay) listBuckets(firstSlot uint16) (buckets []*bucket) {
+	versions := map[*bucket]slotmap.Version{}
+	for _, state := range r.partitions {
+		for key, b := range state.buckets {
+			if key.firstSlot == firstSlot {
+				buckets, versions[b] = append(buckets, b), key.version
+			}
+		}
+	}
+	slices.SortFunc(buckets, func(a, b *bucket) int { return cmp.Compare(versions[a], versions[b]) })
+	return buckets
 }
 
 func (r *Replay) applyBucket(b *bucket, rows rowMap) (err error) {

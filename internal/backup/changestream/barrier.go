@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup/cut"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
@@ -18,14 +19,23 @@ type Barrier struct {
 	// Time is a whole millisecond, and not before that instant.
 	Time      time.Time
 	Positions cut.Positions
+	// The partitions below NextPartition that Positions lacks are retired.
+	NextPartition slotmap.PartitionID
+}
+
+// IsRetired reports whether the barrier follows all changes of partition id.
+func (b *Barrier) IsRetired(id slotmap.PartitionID) bool {
+	_, isListed := b.Positions[id]
+	return !isListed && id < b.NextPartition
 }
 
 // IsBarrier distinguishes an encoded Barrier from an encoded Batch.
 func IsBarrier(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == barrierVersion }
 
-func serializeBarrier(c *codec.Coder, milliseconds *int64, positions *[]Requirement) {
+func serializeBarrier(c *codec.Coder, milliseconds *int64, nextPartition *slotmap.PartitionID, positions *[]Requirement) {
 	codec.Unsigned(c, new(uint8(barrierVersion)))
 	codec.Signed(c, milliseconds, 0)
+	codec.Unsigned(c, nextPartition)
 	codec.Slice(c, positions, func(c *codec.Coder, listed *Requirement) {
 		codec.Unsigned(c, &listed.Partition)
 		order.SerializePosition(c, &listed.Position, 0)
@@ -39,7 +49,7 @@ func EncodeBarrier(barrier Barrier) []byte {
 		positions = append(positions, Requirement{id, barrier.Positions[id]})
 	}
 	encoder := codec.NewEncoder(nil)
-	serializeBarrier(encoder, new(barrier.Time.UnixMilli()), &positions)
+	serializeBarrier(encoder, new(barrier.Time.UnixMilli()), &barrier.NextPartition, &positions)
 	return encoder.GetBytes()
 }
 
@@ -47,9 +57,9 @@ func EncodeBarrier(barrier Barrier) []byte {
 func DecodeBarrier(encoded []byte) (*Barrier, error) {
 	var milliseconds int64
 	var positions []Requirement
-	decoder := codec.NewDecoder(encoded)
-	serializeBarrier(decoder, &milliseconds, &positions)
-	barrier := &Barrier{Time: time.UnixMilli(milliseconds).UTC(), Positions: cut.Positions{}}
+	decoder, barrier := codec.NewDecoder(encoded), &Barrier{Positions: cut.Positions{}}
+	serializeBarrier(decoder, &milliseconds, &barrier.NextPartition, &positions)
+	barrier.Time = time.UnixMilli(milliseconds).UTC()
 	for _, listed := range positions {
 		barrier.Positions[listed.Partition] = listed.Position
 	}

@@ -53,7 +53,12 @@ func (s *Server) CreateBarrier(ctx context.Context, request admin.BarrierRequest
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
-	ids, lead := s.Views.GetPlacement().GetPartitionIDs(), s.getBarrierLead()
+	status, err := s.GetFeedStatus(ctx, struct{}{})
+	if err != nil {
+		return created, err
+	}
+	ids, lead := status.Partitions, s.getBarrierLead()
+	created.NextPartition = status.NextPartition
 	positions, err := s.chooseFuturePositions(ctx, ids, lead)
 	if err != nil {
 		return created, err
@@ -177,12 +182,13 @@ func (s *Server) passLocalBarrier(ctx context.Context, call barrierCall) (result
 
 // fetchFrontier asks the replica of this site and the nearest other one at once, so that one slow replica withholds no reply for long.
 func (s *Server) fetchFrontier(ctx context.Context, call frontierCall) (order.Position, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	deadline, _ := ctx.Deadline()
 	outcomes := make(chan rpc.Outcome[order.Position], 2)
 	cluster := s.Views.GetCluster()
 	for _, isSameSite := range []bool{true, false} {
 		go func() {
+			ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline) // A cancellation would log a failure at the slower replica.
+			defer cancel()
 			frontier, err := rpc.TryNearestReplicas(s.Calls, call.Partition, func(target config.NodeID) (order.Position, error) {
 				if (cluster.GetSite(target) == cluster.GetSite(s.Self)) != isSameSite {
 					return order.Position{}, errors.ErrUnsupported

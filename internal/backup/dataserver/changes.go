@@ -112,7 +112,7 @@ func (s *Server) waitForBatch(ctx context.Context, read admin.ChangeRead) (*chan
 		return nil, err
 	}
 	batch.UnixOffset, batch.LegacyDelay = s.Monitor.GetMaxUnixOffset(), s.Monitor.ReadInterval().LegacyDelay
-	batch.Proposals = groupChanges(changes)
+	batch.Proposals = groupChanges(changes, len(read.Slots) == 0)
 	return batch, nil
 }
 
@@ -134,11 +134,17 @@ func checkFollowedSlots(followed slotmap.Table, ownership *slotmap.Ownership) er
 }
 
 // groupChanges replaces exchange rows by their requirements, and omits the other rows that no restore needs.
-func groupChanges(changes []changehistory.Change) (proposals []changestream.Proposal) {
-	rows := make([]changehistory.RowChange, 0, len(changes))
+// If followsMigrations, it reduces each step of a slot migration to its markers.
+func groupChanges(changes []changehistory.Change, followsMigrations bool) (proposals []changestream.Proposal) {
+	rows, isStep := make([]changehistory.RowChange, 0, len(changes)), map[order.Position]bool{}
+	for index := 0; followsMigrations && index < len(changes); index++ {
+		if changes[index].StorageKey[0] == rowformat.RowMarker {
+			isStep[changes[index].Position] = true
+		}
+	}
 	for index := range changes {
 		change := &changes[index]
-		if change.StorageKey[0] == rowformat.RowMarker || rowformat.IsInternalToken(change.StorageKey) && !change.IsNotificationSetting() {
+		if (change.StorageKey[0] == rowformat.RowMarker) != isStep[change.Position] || rowformat.IsInternalToken(change.StorageKey) && !change.IsNotificationSetting() {
 			continue
 		}
 		if len(proposals) == 0 || proposals[len(proposals)-1].Position != change.Position {

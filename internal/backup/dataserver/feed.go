@@ -91,7 +91,7 @@ func (s *Server) sendFeed(ctx context.Context, read admin.FeedRead, output io.Re
 	var frame []byte
 	for ; err == nil; batch, err = s.waitForFeedBatch(ctx, read) {
 		if frame, err = changestream.WriteFrame(output, frame, func(buffer []byte) []byte { return codec.AppendEncoded(buffer, batch, keychange.SerializeBatch) }); err != nil {
-			return err
+			break // The consumer has stopped.
 		}
 		if read.After = batch.Through; !batch.IsTruncated {
 			_ = timer.SleepFor(ctx, feedInterval) // waitForFeedBatch reports the end of ctx.

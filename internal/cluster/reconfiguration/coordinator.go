@@ -28,6 +28,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/changestore"
 	"github.com/vurelia/onetrip/internal/storage/logtransfer"
 )
 
@@ -62,22 +63,27 @@ type Dependencies struct {
 	SlotOwners   *slotowner.Reader
 	Rebalancer   *rebalance.Planner
 	Bootstrapper *bootstrap.Service
+	// Changes is nil without change_retention.
+	Changes *changestore.Store
 }
 
 // Coordinator runs steps at one node.
 type Coordinator struct {
 	Dependencies
-	stepMutex timer.Mutex // held during a step
+	stepMutex    timer.Mutex // held during a step
+	changeCopies changeCopies
 }
 
 // New returns the Coordinator of a node, and registers its call methods.
 func New(dependencies Dependencies) *Coordinator {
-	c := &Coordinator{Dependencies: dependencies}
+	c := &Coordinator{Dependencies: dependencies, changeCopies: changeCopies{byNode: map[string]chan struct{}{}}}
 	c.registerMethods()
 	return c
 }
 
 func (c *Coordinator) registerMethods() {
+	rpc.AddMethod(c.Calls, methodCopyChanges, c.copyChanges)
+	rpc.AddStreamMethod(c.Calls, methodSendChanges, c.sendChanges)
 	rpc.AddMethod(c.Calls, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		if local := c.Views.GetPartitions()[id]; local != nil {
 			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
@@ -211,6 +217,9 @@ func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequ
 		return err
 	}
 	if err := r.runAction(ctx); err != nil {
+		return err
+	}
+	if err := r.handOverChanges(ctx); err != nil {
 		return err
 	}
 	if err := r.ProposeMembership(ctx, r.Next); err != nil {

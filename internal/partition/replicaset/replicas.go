@@ -126,6 +126,9 @@ func (s *Set) openReplica(v *view.View, id placement.PartitionID) (*view.Replica
 	if err != nil {
 		return nil, err
 	}
+	if assignment := v.Membership.FindPartition(id); assignment != nil && assignment.State == membership.StateBootstrap {
+		opened.GetChangeHistory().SetInitialLease()
+	}
 	if err := s.Storage.ResolveLogCopy(v.Membership.FindPartition(id), v.Cluster.GetSite(s.Self), v.Cluster.Nodes[s.Self].Name); err != nil {
 		return nil, err
 	}

@@ -165,6 +165,12 @@ func (h *History) SetLease(id uint64, duration time.Duration, options Options) {
 	h.isLeased.Store(true)
 }
 
+// SetInitialLease makes the replica of a new partition record its first changes, until a following backup has learned of it.
+func (h *History) SetInitialLease() {
+	const duration, maxBytes = 10 * time.Second, 32 << 20
+	h.SetLease(0, duration, Options{MaxBytes: maxBytes, ReadClock: func() ClockReading { return ClockReading{} }})
+}
+
 func (h *History) removeLeaseLocked(id uint64) {
 	if delete(h.leases, id); len(h.leases) == 0 {
 		h.isLeased.Store(false)

@@ -133,10 +133,10 @@ func TestDamagedBlockIsNotSkipped(t *testing.T) {
 	runWithLog(t, func(l *testLog) {
 		l.addBlock(20, 20, 10)
 		l.addBlock(40, 40, 30)
-		log := l.store.copyLog(0)
+		log := l.store.copyLog(logKey{})
 		time.Sleep(2 * time.Minute)
 		l.addBlock(60, 60, 50)
-		file, err := l.fileSystem.OpenReadWrite(l.store.getPath(0, log.segments[0]), vfs.WriteCategoryUnspecified)
+		file, err := l.fileSystem.OpenReadWrite(l.store.getPath(logKey{}, log.segments[0]), vfs.WriteCategoryUnspecified)
 		testutil.RequireNoError(l.t, err)
 		_, err = file.WriteAt([]byte("damage"), log.openHeaders[len(log.openHeaders)-1].offset-10)
 		testutil.RequireNoError(l.t, errors.Join(err, file.Close()))
@@ -153,7 +153,7 @@ func TestSegmentsExpire(t *testing.T) {
 		}
 		l.requireChanges(0, ErrNotRetained)
 		l.requireChanges(10, nil, 20, 30, 40)
-		if names, err := l.fileSystem.List(l.store.getDirectory(0)); err != nil || len(names) != 3 {
+		if names, err := l.fileSystem.List(l.store.getDirectory(logKey{})); err != nil || len(names) != 3 {
 			l.t.Errorf("the files are %q, %v; expected 3", names, err)
 		}
 	})

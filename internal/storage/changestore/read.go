@@ -39,7 +39,22 @@ type epochTable struct {
 // ReadBatch returns about targetBytes of the changes of a partition that follow after. The batch is empty, with Through equal
 // to after, if the partition's replica has yet to execute them. Each damaged or missing file gives ErrNotRetained too.
 func (s *Store) ReadBatch(id slotmap.PartitionID, after order.Position, targetBytes int) (*keychange.Batch, error) {
-	log := s.copyLog(id)
+	batch, err := s.readLog(logKey{partition: id}, after, targetBytes)
+	if err == nil {
+		return batch, nil
+	}
+	for _, key := range s.listKeys() {
+		if key.partition == id && key.origin != 0 {
+			if copied, err := s.readLog(key, after, targetBytes); err == nil {
+				return copied, nil
+			}
+		}
+	}
+	return nil, err
+}
+
+func (s *Store) readLog(key logKey, after order.Position, targetBytes int) (*keychange.Batch, error) {
+	log := s.copyLog(key)
 	r := rangeReader{store: s, batch: keychange.Batch{After: after, Through: after}, targetBytes: targetBytes}
 	index := len(log.segments) - 1
 	for index >= 0 && after.IsBefore(log.segments[index].after) {
@@ -51,9 +66,9 @@ func (s *Store) ReadBatch(id slotmap.PartitionID, after order.Position, targetBy
 			isOpen = false
 			break
 		}
-		if err := r.readSegment(id, &log, index); err != nil {
+		if err := r.readSegment(key, &log, index); err != nil {
 			if r.batch.Through == after {
-				return nil, fmt.Errorf("%w: %s: %w", ErrNotRetained, s.getPath(id, log.segments[index]), err)
+				return nil, fmt.Errorf("%w: %s: %w", ErrNotRetained, s.getPath(key, log.segments[index]), err)
 			}
 			break
 		}
@@ -71,8 +86,8 @@ func (r *rangeReader) isFinished() bool {
 	return r.limit != (order.Position{}) && r.batch.Through == r.limit
 }
 
-func (r *rangeReader) readSegment(id slotmap.PartitionID, log *partitionLog, index int) error {
-	file, err := r.store.options.FileSystem.Open(r.store.getPath(id, log.segments[index]))
+func (r *rangeReader) readSegment(key logKey, log *partitionLog, index int) error {
+	file, err := r.store.options.FileSystem.Open(r.store.getPath(key, log.segments[index]))
 	if err != nil {
 		return err
 	}

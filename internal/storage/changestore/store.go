@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	partitionFormat = "partition-%d"
+	partitionFormat = "partition-%d.%x"
 	// Segments are deleted early while the disk has less free space than reservedBytes and a tenth of its size.
 	reservedBytes = 2 << 30
 )
@@ -51,7 +51,13 @@ type Store struct {
 
 	// mutex is not held during I/O.
 	mutex sync.Mutex
-	logs  map[slotmap.PartitionID]*partitionLog
+	logs  map[logKey]*partitionLog
+}
+
+// logKey identifies a log. origin is zero, except in a copy from another node.
+type logKey struct {
+	partition slotmap.PartitionID
+	origin    uint64
 }
 
 // partitionLog is guarded by Store.mutex. Only a Writer appends to its slices, and none modifies a copy that a reader has.
@@ -64,17 +70,17 @@ type partitionLog struct {
 
 // Open lists the files in options.Directory, and starts to delete the expired ones.
 func Open(options Options) (_ *Store, err error) {
-	s := &Store{options: options, logs: map[slotmap.PartitionID]*partitionLog{}}
+	s := &Store{options: options, logs: map[logKey]*partitionLog{}}
 	names, err := options.FileSystem.List(options.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for _, name := range names {
-		var id slotmap.PartitionID
-		if _, err := fmt.Sscanf(name, partitionFormat, &id); err != nil {
+		var key logKey
+		if _, err := fmt.Sscanf(name, partitionFormat, &key.partition, &key.origin); err != nil {
 			continue
 		}
-		if err := s.listSegments(id); err != nil {
+		if err := s.listSegments(key); err != nil {
 			return nil, err
 		}
 	}
@@ -105,20 +111,20 @@ func (s *Store) GetRetention() time.Duration {
 	return s.options.Retention
 }
 
-func (s *Store) getDirectory(id slotmap.PartitionID) string {
-	return s.options.FileSystem.PathJoin(s.options.Directory, fmt.Sprintf(partitionFormat, id))
+func (s *Store) getDirectory(key logKey) string {
+	return s.options.FileSystem.PathJoin(s.options.Directory, fmt.Sprintf(partitionFormat, key.partition, key.origin))
 }
 
-func (s *Store) getPath(id slotmap.PartitionID, listed segment) string {
-	return s.options.FileSystem.PathJoin(s.getDirectory(id), listed.formatName())
+func (s *Store) getPath(key logKey, listed segment) string {
+	return s.options.FileSystem.PathJoin(s.getDirectory(key), listed.formatName())
 }
 
-func (s *Store) listSegments(id slotmap.PartitionID) error {
-	names, err := s.options.FileSystem.List(s.getDirectory(id))
+func (s *Store) listSegments(key logKey) error {
+	names, err := s.options.FileSystem.List(s.getDirectory(key))
 	log := new(partitionLog)
 	for _, name := range names {
 		if listed, isValid := parseSegmentName(name); isValid {
-			info, err := s.options.FileSystem.Stat(s.getPath(id, listed))
+			info, err := s.options.FileSystem.Stat(s.getPath(key, listed))
 			if err != nil {
 				return err
 			}
@@ -127,24 +133,33 @@ func (s *Store) listSegments(id slotmap.PartitionID) error {
 		}
 	}
 	slices.SortFunc(log.segments, func(a, b segment) int { return cmp.Compare(a.firstNumber, b.firstNumber) })
-	s.logs[id] = log
+	s.updateLog(key, func(stored *partitionLog) { stored.segments = log.segments })
 	return err
 }
 
 // updateLog calls update under the mutex.
-func (s *Store) updateLog(id slotmap.PartitionID, update func(*partitionLog)) {
+func (s *Store) updateLog(key logKey, update func(*partitionLog)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.logs[id] == nil {
-		s.logs[id] = new(partitionLog)
+	if s.logs[key] == nil {
+		s.logs[key] = new(partitionLog)
 	}
-	update(s.logs[id])
+	update(s.logs[key])
 }
 
-func (s *Store) copyLog(id slotmap.PartitionID) partitionLog {
+func (s *Store) copyLog(key logKey) partitionLog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return *cmp.Or(s.logs[id], new(partitionLog))
+	return *cmp.Or(s.logs[key], new(partitionLog))
+}
+
+// listKeys returns the node's own log of a partition before the copies.
+func (s *Store) listKeys() []logKey {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.SortedFunc(maps.Keys(s.logs), func(a, b logKey) int {
+		return cmp.Or(cmp.Compare(a.partition, b.partition), cmp.Compare(a.origin, b.origin))
+	})
 }
 
 func (s *Store) isDiskFull() bool {
@@ -154,14 +169,11 @@ func (s *Store) isDiskFull() bool {
 
 // deleteOldSegments keeps the last segment of a Writer.
 func (s *Store) deleteOldSegments() {
-	s.mutex.Lock()
-	ids := slices.Sorted(maps.Keys(s.logs))
-	s.mutex.Unlock()
-	for _, id := range ids {
+	for _, key := range s.listKeys() {
 		for {
 			isDiskFull, isExpired := s.isDiskFull(), false
 			var deleted *segment
-			s.updateLog(id, func(log *partitionLog) {
+			s.updateLog(key, func(log *partitionLog) {
 				if len(log.segments) == 0 || len(log.segments) == 1 && log.hasWriter {
 					return
 				}
@@ -173,9 +185,9 @@ func (s *Store) deleteOldSegments() {
 				break
 			}
 			if !isExpired {
-				s.options.Logger.Warn("deleting changes before the end of change_retention, because the disk is almost full", "partition", id, "written_at", deleted.writeTime)
+				s.options.Logger.Warn("deleting changes before the end of change_retention, because the disk is almost full", "partition", key.partition, "written_at", deleted.writeTime)
 			}
-			if err := s.options.FileSystem.Remove(s.getPath(id, *deleted)); err != nil {
+			if err := s.options.FileSystem.Remove(s.getPath(key, *deleted)); err != nil {
 				s.options.Logger.Warn("cannot delete a file of the change feed", "error", err)
 			}
 		}

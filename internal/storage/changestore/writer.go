@@ -48,7 +48,7 @@ func (b *pendingBlock) addPositions(lowest, highest order.Position) {
 // Writer appends the changes of one replica. Only the goroutine that has the state machine may call its methods, except for Sync.
 type Writer struct {
 	store *Store
-	id    slotmap.PartitionID
+	key   logKey
 	// open has the executions since the last checkpoint.
 	open pendingBlock
 	// last has the highest positions that were passed to the log.
@@ -79,13 +79,13 @@ type Writer struct {
 
 // OpenWriter returns the Writer of a replica, which must be the only one of id. The caller first calls ResumeAt.
 func (s *Store) OpenWriter(id slotmap.PartitionID) (_ *Writer, err error) {
-	w := &Writer{store: s, id: id, syncRequests: make(chan chan struct{}), stop: make(chan struct{}), done: make(chan struct{})}
+	w := &Writer{store: s, key: logKey{partition: id}, syncRequests: make(chan chan struct{}), stop: make(chan struct{}), done: make(chan struct{})}
 	if w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false)); err != nil {
 		return nil, err
 	}
-	s.updateLog(id, func(log *partitionLog) { log.hasWriter = true })
+	s.updateLog(w.key, func(log *partitionLog) { log.hasWriter = true })
 	if err := w.recoverEnd(); err != nil {
-		s.updateLog(id, func(log *partitionLog) { log.hasWriter = false })
+		s.updateLog(w.key, func(log *partitionLog) { log.hasWriter = false })
 		return nil, fmt.Errorf("open the change feed of partition %d: %w", id, err)
 	}
 	go w.runAppender()
@@ -94,9 +94,9 @@ func (s *Store) OpenWriter(id slotmap.PartitionID) (_ *Writer, err error) {
 
 // recoverEnd finds the last valid block, and makes it durable. It deletes the last segments that have none.
 func (w *Writer) recoverEnd() error {
-	for segments := w.store.copyLog(w.id).segments; len(segments) > 0; segments = w.store.copyLog(w.id).segments {
+	for segments := w.store.copyLog(w.key).segments; len(segments) > 0; segments = w.store.copyLog(w.key).segments {
 		last := segments[len(segments)-1]
-		path := w.store.getPath(w.id, last)
+		path := w.store.getPath(w.key, last)
 		headers, err := w.recoverSegment(path)
 		if err != nil {
 			w.store.options.Logger.Warn("discarding an unreadable file of the change feed", "error", err)
@@ -109,7 +109,7 @@ func (w *Writer) recoverEnd() error {
 			}
 			return nil
 		}
-		w.store.updateLog(w.id, func(log *partitionLog) { log.segments = slices.Clip(log.segments[:len(log.segments)-1]) })
+		w.store.updateLog(w.key, func(log *partitionLog) { log.segments = slices.Clip(log.segments[:len(log.segments)-1]) })
 		if err := w.store.options.FileSystem.Remove(path); err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func (w *Writer) AddCheckpoint(checkpoint, complete order.Position, metadata []b
 	defer w.mutex.Unlock()
 	w.open = pendingBlock{}
 	if w.pendingBytes > maxPendingBytes {
-		w.store.options.Logger.Warn("the disk is slower than the change feed, so this node lacks some changes", "partition", w.id)
+		w.store.options.Logger.Warn("the disk is slower than the change feed, so this node lacks some changes", "partition", w.key.partition)
 		added.proposals, added.highest, added.followsGap = nil, w.last.highest, true
 		w.pending, w.pendingBytes = nil, 0
 	}
@@ -229,7 +229,7 @@ func (w *Writer) runAppender() {
 		case <-w.stop:
 			w.writePending()
 			w.checkError(w.closeSegment())
-			w.store.updateLog(w.id, func(log *partitionLog) { log.hasWriter = false })
+			w.store.updateLog(w.key, func(log *partitionLog) { log.hasWriter = false })
 			return
 		}
 	}
@@ -241,7 +241,7 @@ func (w *Writer) checkError(err error) {
 		return
 	}
 	if !w.hasGap {
-		w.store.options.Logger.Warn("cannot write the change feed, so this node lacks some changes", "partition", w.id, "error", err)
+		w.store.options.Logger.Warn("cannot write the change feed, so this node lacks some changes", "partition", w.key.partition, "error", err)
 	}
 	w.hasGap = true
 	_ = w.closeSegment() // The first error is reported.
@@ -285,22 +285,22 @@ func (w *Writer) writeBlock(b *pendingBlock) error {
 		return err
 	}
 	w.fileBytes, w.nextNumber, w.hasGap = w.fileBytes+int64(len(w.output)), w.nextNumber+1, false
-	w.store.updateLog(w.id, func(log *partitionLog) { log.openHeaders = append(log.openHeaders, header) })
+	w.store.updateLog(w.key, func(log *partitionLog) { log.openHeaders = append(log.openHeaders, header) })
 	return nil
 }
 
 func (w *Writer) startSegment(next segment) (err error) {
 	fileSystem := w.store.options.FileSystem
-	if err := cmp.Or(w.closeSegment(), diskfile.CreateDirectory(fileSystem, w.store.getDirectory(w.id))); err != nil {
+	if err := cmp.Or(w.closeSegment(), diskfile.CreateDirectory(fileSystem, w.store.getDirectory(w.key))); err != nil {
 		return err
 	}
-	file, err := fileSystem.Create(w.store.getPath(w.id, next), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.Create(w.store.getPath(w.key, next), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	w.file, w.openTime, w.fileBytes, next.writeTime = file, time.Now(), 0, time.Now()
-	w.store.updateLog(w.id, func(log *partitionLog) { log.segments, log.openHeaders = append(log.segments, next), []blockHeader{} })
-	return diskfile.SyncDirectory(fileSystem, w.store.getDirectory(w.id))
+	w.store.updateLog(w.key, func(log *partitionLog) { log.segments, log.openHeaders = append(log.segments, next), []blockHeader{} })
+	return diskfile.SyncDirectory(fileSystem, w.store.getDirectory(w.key))
 }
 
 // closeSegment deletes a segment without a block, whose number the next one takes.
@@ -310,7 +310,7 @@ func (w *Writer) closeSegment() error {
 	}
 	err := errors.Join(w.file.SyncData(), w.file.Close())
 	var last segment
-	w.store.updateLog(w.id, func(log *partitionLog) {
+	w.store.updateLog(w.key, func(log *partitionLog) {
 		count := len(log.segments)
 		last, log.segments, log.openHeaders = log.segments[count-1], slices.Clip(log.segments[:count-1]), nil
 		if last.writeTime = time.Now(); w.fileBytes > 0 {
@@ -318,7 +318,7 @@ func (w *Writer) closeSegment() error {
 		}
 	})
 	if w.file = nil; w.fileBytes == 0 {
-		err = errors.Join(err, w.store.options.FileSystem.Remove(w.store.getPath(w.id, last)))
+		err = errors.Join(err, w.store.options.FileSystem.Remove(w.store.getPath(w.key, last)))
 	}
 	return err
 }

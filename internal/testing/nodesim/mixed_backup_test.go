@@ -125,7 +125,7 @@ func (r *mixedRun) startFollower(random *rand.Rand) (stopFollower func() restore
 	<-following
 	return func() restoreCase {
 		cancel()
-		if follower.Wait(); err != nil && (len(r.plan.PartitionCounts) == 0 || !strings.Contains(err.Error(), "has moved out of partition")) {
+		if follower.Wait(); err != nil {
 			r.t.Fatalf("the follower has failed: %v", err)
 		}
 		covered := manifest.Coverage
