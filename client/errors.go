@@ -73,7 +73,7 @@ func classifyError(err error) outcome {
 		case code == "CHECKFAILED", code == "ABORTED", redis.HasErrorPrefix(err, "EXECABORT Transaction discarded because command"),
 			redis.HasErrorPrefix(err, "this token was already used"):
 			return outcomeRecorded
-		case code == "OVERLOADED":
+		case code == "OVERLOADED", code == "PAUSED":
 			return outcomeShed
 		case code == "NOQUORUM", redis.IsMaxClientsError(err):
 			return outcomeUnavailable

@@ -1,6 +1,6 @@
 package main
 
-// changeFeedMutations breaks rules F1 to F4 in docs/change-feed.md.
+// changeFeedMutations breaks rules F1 to F4 in docs/change-feed.md, and the pause of writes.
 var changeFeedMutations = []mutation{
 	{"rule F1: a batch passes a suspended proposal", "readBlock",
 		"selectLater(r.batch.Through, h.complete)", "selectLater(r.batch.Through, h.checkpoint)",
@@ -20,4 +20,7 @@ var changeFeedMutations = []mutation{
 	{"rule F4: the feed reads a long value through a piece", "describeContent",
 		"x.events.rows.Get(e.row.Key)", "x.state.Get(e.row.Key)",
 		"testing/nodesim.TestChangeFeedHasLongValueOfATransactionAcrossPartitions"},
+	{"pause: a new partition accepts writes", "bootstrapEmptyPartition",
+		", PausePhase: ownership.PausePhase", "",
+		"testing/nodesim.TestPauseAppliesToAPartitionThatIsAddedLater"},
 }

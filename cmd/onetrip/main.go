@@ -64,6 +64,7 @@ func newRootCommand() *cobra.Command {
 		newCheckBackupCommand(),
 		newExportCommand(),
 		newChangesCommand(),
+		newWritesCommand(),
 		newImportCommand(),
 		newVersionCommand(),
 	)

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/schemeswitch"
 	"github.com/vurelia/onetrip/internal/admin/stopcheck"
+	"github.com/vurelia/onetrip/internal/admin/writepause"
 	"github.com/vurelia/onetrip/internal/backup/dataserver"
 	"github.com/vurelia/onetrip/internal/backup/pacing"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
@@ -127,6 +128,7 @@ func (n *node) setUpBackup() {
 
 func (n *node) setUpOperatorCommands() {
 	n.schemeSwitch = schemeswitch.New(schemeswitch.Dependencies{Views: n.views, Calls: n.calls, Agreement: n.agreement})
+	n.addRoutes(writepause.New(writepause.Dependencies{Views: n.views, Calls: n.calls, SlotOwners: n.slotOwners}).ListRoutes()...)
 	stopChecker := stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
 	diskTrust := disktrust.New(disktrust.Dependencies{
 		Self: n.self, Logger: n.logger, Storage: n.storage, Views: n.views, Replicas: n.replicas, Agreement: n.agreement,

@@ -25,6 +25,7 @@ const (
 	ReasonChanged
 	// ReasonDiskBacklog refuses a read of an evicted row. Unlike ReasonOverloaded, it says nothing about other operations.
 	ReasonDiskBacklog
+	ReasonPaused
 )
 
 // The refusal for each reason.
@@ -36,8 +37,9 @@ var (
 	ReplyBehindUnknown = newRefusal(ReasonBehindUnknown, replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 	ReplyChanged       = newRefusal(ReasonChanged, replica.OutcomeNoQuorum, "NOQUORUM a transaction changed the keys of the read while its connection used them")
 	ReplyDiskBacklog   = newRefusal(ReasonDiskBacklog, replica.OutcomeOverloaded, "OVERLOADED the disk is slower than the reads of uncached keys")
+	ReplyPaused        = newRefusal(ReasonPaused, replica.OutcomePaused, "PAUSED an operator has paused the writes")
 
-	refusals = []Reply{ReplyNoQuorum, ReplyOverloaded, ReplyRestoring, ReplyOvertaken, ReplyBehindUnknown, ReplyChanged, ReplyDiskBacklog} // in the order of their reasons
+	refusals = []Reply{ReplyNoQuorum, ReplyOverloaded, ReplyRestoring, ReplyOvertaken, ReplyBehindUnknown, ReplyChanged, ReplyDiskBacklog, ReplyPaused} // in the order of their reasons
 )
 
 func newRefusal(reason RefusalReason, outcome replica.Outcome, message string) Reply {

@@ -24,8 +24,9 @@ type Bootstrap struct {
 	Table slotmap.Table
 	// BootstrapMembers is the argument of replica.CheckBootstrapMembers, which a partition must pass to get slots.
 	BootstrapMembers []replica.IncarnationID
-	// RestorePhase is that of the first epoch.
+	// RestorePhase and PausePhase are those of the first epoch.
 	RestorePhase slotmap.RestorePhase
+	PausePhase   slotmap.PausePhase
 }
 
 // Bootstrap creates the partition's first epoch, and returns once every site has it on disk. It can return the errors
@@ -39,7 +40,7 @@ func (p *Partition) Bootstrap(ctx context.Context, bootstrap Bootstrap) error {
 	if err != nil {
 		return err
 	}
-	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: bootstrap.Table, RestorePhase: bootstrap.RestorePhase}
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: bootstrap.Table, RestorePhase: bootstrap.RestorePhase, PausePhase: bootstrap.PausePhase}
 	err = p.callOnLoop(ctx, func() error {
 		if err := p.replica.CheckBootstrapMembers(bootstrap.BootstrapMembers); err != nil && bootstrap.Table != nil {
 			return err

@@ -39,6 +39,7 @@ type Request struct {
 	// Policy defaults to that of the bootstrap node's configuration.
 	Policy       string               `json:"policy,omitempty"`
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
+	PausePhase   slotmap.PausePhase   `json:"pause_phase,omitempty"`
 }
 
 // listedReplica is an element of the result of methodListReplicas.
@@ -173,7 +174,7 @@ func (s *Service) serveBootstrap(ctx context.Context, arguments Request) (isNew 
 	if !isHosted || v.Membership.Version == 0 {
 		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.Membership.Version)
 	}
-	bootstrap := partition.Bootstrap{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase}
+	bootstrap := partition.Bootstrap{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase, PausePhase: arguments.PausePhase}
 	if hosted.Assignment.State != membership.StateBootstrap {
 		bootstrap.Table = slotmap.DivideEvenly(v.Placement.GetPartitionIDs())
 		for _, incarnation := range hosted.Assignment.BootstrapMembers {

@@ -376,7 +376,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	if phase.IsRestoring() {
 		phase--
 	}
-	if _, err := r.Bootstrapper.BootstrapPartition(ctx, bootstrap.Request{Partition: p.ID, Policy: first.Policy, RestorePhase: phase}); err != nil {
+	if _, err := r.Bootstrapper.BootstrapPartition(ctx, bootstrap.Request{Partition: p.ID, Policy: first.Policy, RestorePhase: phase, PausePhase: ownership.PausePhase}); err != nil {
 		return err
 	}
 	return errors.New("no majority serves it yet")

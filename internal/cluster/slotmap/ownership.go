@@ -25,7 +25,15 @@ type Ownership struct {
 	// IsRestoreUnknown marks phase 0 as the releases up to 482090b stored it. Release 358d835 restored without raising
 	// the phase, so the partition may have only a part of a backup.
 	IsRestoreUnknown bool `json:"is_restore_unknown,omitempty"`
+	// PausePhase is zero below cluster version 3.
+	PausePhase PausePhase `json:"pause_phase,omitempty"`
 }
+
+// PausePhase counts the pauses and resumptions of clients' writes. It only rises, so a delayed request has no effect.
+type PausePhase uint32
+
+// IsPaused reports whether the writes have been paused and not resumed.
+func (p PausePhase) IsPaused() bool { return p%2 == 1 }
 
 // RestorePhase counts the starts and ends of restores. It only rises, so a delayed request has no effect.
 type RestorePhase uint32
@@ -61,7 +69,10 @@ func SerializeOwnership(c *codec.Coder, o *Ownership) {
 	if o.RestorePhase == 0 && !o.IsRestoreUnknown {
 		packed |= knownZeroPhaseFlag
 	}
+	const pausePhaseShift = 34
+	packed |= uint64(o.PausePhase) << pausePhaseShift
 	if codec.Unsigned(c, &packed); c.IsDecoding() {
+		o.PausePhase, packed = PausePhase(packed>>pausePhaseShift), packed&(1<<pausePhaseShift-1)
 		o.RestorePhase, o.IsClosed, o.IsRestoreUnknown = RestorePhase(packed>>1), packed&1 != 0, packed>>1 == 0
 	}
 }

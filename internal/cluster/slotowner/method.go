@@ -30,6 +30,8 @@ type Arguments struct {
 	Partner placement.PartitionID `json:"partner,omitempty"`
 	// RestorePhase belongs to raise-restore-phase.
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
+	// PausePhase belongs to raise-pause-phase.
+	PausePhase slotmap.PausePhase `json:"pause_phase,omitempty"`
 }
 
 // AddMethod registers a method that runs at this node's replica of a partition.

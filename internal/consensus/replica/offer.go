@@ -24,6 +24,8 @@ func (q *request) Refuse(refusal transaction.Refusal) {
 		outcome = OutcomeOverloaded
 	case transaction.RefusalRestoring:
 		outcome = OutcomeRestoring
+	case transaction.RefusalPaused:
+		outcome = OutcomePaused
 	default:
 	}
 	q.deliverResult(outcome, nil)
@@ -39,6 +41,8 @@ func EncodeRefusal(transactionID uint64, outcome Outcome) []byte {
 		refusal = transaction.RefusalOverloaded
 	case OutcomeRestoring:
 		refusal = transaction.RefusalRestoring
+	case OutcomePaused:
+		refusal = transaction.RefusalPaused
 	default:
 	}
 	return transaction.EncodeRefusal(transactionID, refusal)

@@ -22,6 +22,8 @@ const (
 	ClaimMoved
 	// ClaimRestoring means that a client's command must be refused, since a restore is unfinished.
 	ClaimRestoring
+	// ClaimPaused means that a client's write must be refused, since writes are paused.
+	ClaimPaused
 )
 
 // CheckClaims applies rule 10 to claims, each of which names this partition as its owner. With
@@ -65,9 +67,18 @@ func (l *epochLog) getSlotTableAt(number order.Epoch) slotmap.Table {
 	return nil
 }
 
+// isPaused reports whether the latest epoch refuses the writes of clients. So none is proposed in such an epoch before a later one is chosen.
+func (r *Replica) isPaused() bool {
+	latest := r.epochs.getLatest()
+	return latest != nil && latest.configuration.Ownership != nil && latest.configuration.Ownership.PausePhase.IsPaused()
+}
+
 func (r *Replica) checkRequest(q *request) ClaimStatus {
 	if status := r.CheckRestore(); status != ClaimValid && len(q.Claims) > 0 && r.isClientCommand(q.Payload) {
 		return status
+	}
+	if !q.IsRead && len(q.Claims) > 0 && r.isPaused() && r.isClientWrite(q.Payload) {
+		return ClaimPaused
 	}
 	status := r.CheckClaims(q.Claims, q.IsRead && len(q.Keys) == 0)
 	q.hasAwaitedClaim = q.hasAwaitedClaim || status == ClaimPending && r.IsServing()

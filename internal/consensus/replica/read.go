@@ -405,7 +405,7 @@ func (r *Replica) refuseRead(q *request, status ClaimStatus) bool {
 		q.deliverResult(OutcomeMoved, nil)
 	case ClaimRestoring:
 		q.deliverResult(OutcomeRestoring, nil)
-	case ClaimPending, ClaimValid:
+	case ClaimPending, ClaimValid, ClaimPaused:
 		return false
 	}
 	r.finishRequest(q)

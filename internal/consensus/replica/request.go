@@ -157,6 +157,9 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimRestoring {
 			q.deliverResult(OutcomeRestoring, nil)
 		}
+		if claimStatus == ClaimPaused {
+			q.deliverResult(OutcomePaused, nil)
+		}
 		if hasLeft || q.hasReturnedPredecessor() || q.IsAbandoned != nil && q.IsAbandoned() {
 			q.returnRequest()
 		}

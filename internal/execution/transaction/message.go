@@ -36,10 +36,11 @@ const (
 	RefusalOverloaded Refusal = 2
 	RefusalRestoring  Refusal = 5
 	RefusalReturned   Refusal = 6
+	RefusalPaused     Refusal = 7
 )
 
 func (r Refusal) isValid() bool {
-	return r == RefusalNoQuorum || r == RefusalOverloaded || r == RefusalRestoring || r == RefusalReturned
+	return r == RefusalNoQuorum || r == RefusalOverloaded || r == RefusalRestoring || r == RefusalReturned || r == RefusalPaused
 }
 
 // query asks for the input of the producer's subtransaction. With the attempt zero it asks for the producer's floor.

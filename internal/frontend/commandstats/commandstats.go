@@ -21,7 +21,7 @@ const (
 
 var (
 	// rejectionCodes are those of commands that were refused. A script cannot displace them from the table.
-	rejectionCodes   = []string{"NOAUTH", "NOPERM", "NOQUORUM", "OVERLOADED"}
+	rejectionCodes   = []string{"NOAUTH", "NOPERM", "NOQUORUM", "OVERLOADED", "PAUSED"}
 	genericErrorCode = []byte("ERR")
 )
 
