@@ -41,12 +41,9 @@ func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error)
 	if wait.Timeout, err = registry.ParseTimeout(timeout); err != nil {
 		return Wait{}, err
 	}
-	keys, err := appendKeys(nil, spec, arguments)
+	keys, err := listAwaitedKeys(spec, arguments)
 	if err != nil {
 		return Wait{}, err
-	}
-	if spec.Blocking.HasDestination {
-		keys = keys[:len(keys)-1]
 	}
 	wait.QueueName, wait.CountMembers, wait.MaxTakenCount = spec.Blocking.Type.String(), decodeMemberCount, 1
 	if spec.Blocking.HasLeadingTimeout && len(arguments) > len(keys)+multiPopArgumentCount {
@@ -62,6 +59,24 @@ func CompileWait(spec *registry.Spec, arguments [][]byte) (wait Wait, err error)
 		wait.Probes = append(wait.Probes, probe)
 	}
 	return wait, nil
+}
+
+func listAwaitedKeys(spec *registry.Spec, arguments [][]byte) ([][]byte, error) {
+	keys, err := appendKeys(nil, spec, arguments)
+	if err == nil && spec.Blocking.HasDestination {
+		keys = keys[:len(keys)-1]
+	}
+	return keys, err
+}
+
+// CompileEmptinessRead takes a blocking pop of lists or sorted sets. The read returns 0 exactly if the pop would return null.
+func CompileEmptinessRead(spec *registry.Spec, arguments [][]byte, options Options) (Operation, error) {
+	keys, err := listAwaitedKeys(spec, arguments)
+	if err != nil {
+		return Operation{}, err
+	}
+	name := []byte("exists")
+	return CompileWithSpec(Lookup(name), append([][]byte{name}, keys...), options)
 }
 
 // decodeMemberCount returns 0 for an error, so the wait outlasts an outage, and a value of another type.

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/waitqueue"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // This file runs the blocking commands on the reader, so that a connection's later commands wait for them. Each attempt is an
@@ -65,7 +66,7 @@ func (c *connection) runBlockingCommand(spec *registry.Spec, arguments [][]byte)
 			return err
 		}
 		c.arrivals.startBacklog(time.Now())
-		if isEmpty, err := c.runAttempt(spec, arguments); !isEmpty {
+		if isEmpty, err := c.runAttempt(spec, arguments, false); !isEmpty {
 			return err
 		}
 		blocked.waiter.ReleaseClaim()
@@ -110,19 +111,29 @@ func (c *connection) runFirstAttempt(spec *registry.Spec, arguments [][]byte) (_
 		arguments, isEmpty = command.ReplaceCursors(arguments, reply)
 	}
 	if !isEmpty {
-		isEmpty, err = c.runAttempt(spec, arguments)
+		isEmpty, err = c.runAttempt(spec, arguments, true)
 	}
 	return arguments, isEmpty, err
 }
 
 // runAttempt submits the command and waits for its reply. The client gets that reply, unless it is null.
-func (c *connection) runAttempt(spec *registry.Spec, arguments [][]byte) (isEmpty bool, err error) {
+func (c *connection) runAttempt(spec *registry.Spec, arguments [][]byte, isFirst bool) (isEmpty bool, err error) {
 	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return false, err
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.getCompileOptions())
 	if err != nil {
 		return false, err
+	}
+	// Idle workers would otherwise queue as transactions on the same keys.
+	if isFirst && operation.IsMultiSlot && spec.Blocking.Type != rowformat.TypeStream && c.areKeysProbablyEmpty(spec, arguments) {
+		read, err := command.CompileEmptinessRead(spec, arguments, c.getCompileOptions())
+		if err != nil {
+			return false, err
+		}
+		if reply := c.runOperation(read, func([]byte) bool { return true }); reply == nil || string(reply) == ":0\r\n" {
+			return reply != nil, nil
+		}
 	}
 	return c.runOperation(operation, isNullReply) != nil, nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 // This file counts the members of a blockedCommand's keys.
@@ -43,6 +44,21 @@ func (b *blockedCommand) probeKeys() (isClaimed bool, interval time.Duration) {
 		return false, max(remoteProbeInterval, time.Duration(polledKeyCount)*remoteProbeSpacing)
 	}
 	return false, waiterCheckInterval
+}
+
+// areKeysProbablyEmpty reports whether the probes of a blocking command find no member. It is false for an invalid or very long command.
+func (c *connection) areKeysProbablyEmpty(spec *registry.Spec, arguments [][]byte) bool {
+	wait, err := command.CompileWait(spec, arguments)
+	if err != nil || len(wait.Probes) > maxProbeBatchSize {
+		return false
+	}
+	replyCount, memberCount := 0, 0 // guarded by pipeline.mutex
+	for _, probe := range wait.Probes {
+		c.server.options.Backend.SubmitFrom(&c.routing, probe, func(reply []byte) {
+			c.pipeline.resumeReader(func() { replyCount, memberCount = replyCount+1, memberCount+wait.CountMembers(reply) })
+		})
+	}
+	return c.waitForBackend(func() bool { return replyCount == len(wait.Probes) }) && memberCount == 0
 }
 
 // setRemoteKeyCount returns the new Server.polledKeyCount.

@@ -118,3 +118,33 @@ func TestWaitOutlastsRefusedProbesButNotAnUnknownPop(t *testing.T) {
 	client.sendCommands("BLPOP q 0", "SET later 1")
 	client.expectReplies("UNKNOWN ...", "UNKNOWN ...")
 }
+
+func TestPopOfEmptyKeysInSeveralSlotsProposesNothing(t *testing.T) {
+	var writeCount, readCount atomic.Int32
+	var areProbesStale atomic.Bool
+	backend := newMemoryBackend()
+	client := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		switch {
+		case operation.Kind == command.KindWrite:
+			writeCount.Add(1)
+		case operation.Kind == command.KindRead:
+			readCount.Add(1)
+		case areProbesStale.Load():
+			done([]byte(":0\r\n"))
+			return
+		}
+		done(backend.executeOperation(operation))
+	})).connectClient()
+	expectCounts := func(expectedWrites, expectedReads int32, lines ...string) {
+		t.Helper()
+		client.runScript(lines...)
+		if writes, reads := writeCount.Swap(0), readCount.Swap(0); writes != expectedWrites || reads != expectedReads {
+			t.Errorf("%q cause %d writes and %d reads; expected %d and %d", lines, writes, reads, expectedWrites, expectedReads)
+		}
+	}
+	expectCounts(0, 2, "BRPOP a b 0.001 => nil", "BLMOVE a b LEFT LEFT 0.001 => nil")
+	expectCounts(2, 0, "RPUSH b x y => 2", "BRPOP a b 0.001 => [b y]")
+	areProbesStale.Store(true)
+	expectCounts(1, 1, "BRPOP a b 0.001 => [b x]")
+	expectCounts(2, 1, "SET a text => OK", "BRPOP a b 0 => WRONGTYPE ...")
+}
