@@ -48,7 +48,7 @@ type Metrics struct {
 	Totals                        *telemetry.Totals
 	NoQuorum, Overloaded, Unknown prometheus.Counter
 	events                        []prometheus.Counter // by index in eventMetrics
-	shedOperations                [len(flowcontrol.CauseNames)]prometheus.Counter
+	shedOperations                [flowcontrol.CauseCount]prometheus.Counter
 }
 
 // NewMetrics registers the counters of a node's partitions.
@@ -64,10 +64,10 @@ func NewMetrics(registerer prometheus.Registerer) Metrics {
 		Unknown:    refusals.WithLabelValues("unknown"),
 	}
 	shedOperations := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "onetrip_admission_refusals_total", Help: "Operations that this node's replicas refused for load before their start.",
+		Name: "onetrip_admission_refusals_total", Help: "Operations that this node's replicas refused for load.",
 	}, []string{"cause"})
-	for cause, name := range flowcontrol.CauseNames {
-		metrics.shedOperations[cause] = shedOperations.WithLabelValues(name)
+	for cause := range flowcontrol.CauseCount {
+		metrics.shedOperations[cause] = shedOperations.WithLabelValues(cause.String())
 	}
 	for _, event := range eventMetrics {
 		metrics.events = append(metrics.events, factory.NewCounter(prometheus.CounterOpts{Name: event.name, Help: event.help}))

@@ -9,9 +9,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/vurelia/onetrip/internal/admin/telemetry"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -102,5 +105,21 @@ func BenchmarkHooks(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestRefusalOfTheReplicaIsCountedByItsCause(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	var reply operation.Reply
+	write := submission{operation: compileOperation(t, "SET", "key", strings.Repeat("v", 1<<16)), done: func(received operation.Reply) { reply = received }}
+	for reply.Data == nil { // They bypass the window, and so reach the replica's limit.
+		driver.startSlotMigrationStep(write)
+	}
+	for cause, counter := range driver.options.Metrics.shedOperations {
+		var metric dto.Metric
+		testutil.RequireNoError(t, counter.Write(&metric))
+		if count := metric.GetCounter().GetValue(); (count == 1) != (flowcontrol.Cause(cause) == flowcontrol.CauseMemory) {
+			t.Errorf("after the reply %q, the cause %v has the count %v; expected 1 only for memory", reply.Data, flowcontrol.Cause(cause), count)
+		}
 	}
 }

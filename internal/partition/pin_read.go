@@ -5,8 +5,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // ListPinnedKeys answers a part of a KEYS or DBSIZE from pin, which must have a complete copy of the part's slots.
@@ -20,11 +20,11 @@ func (p *Partition) ListPinnedKeys(ctx context.Context, pin *Pin, expiryTime ord
 	case p.backgroundReads.scanSemaphore <- struct{}{}:
 		defer func() { <-p.backgroundReads.scanSemaphore }()
 	case <-ctx.Done():
-		return p.getRefusal(replica.OutcomeOverloaded)
+		return p.refuseForLoad(flowcontrol.CauseDeadline)
 	}
 	var now order.Interval
 	if err := p.pollOnLoop(ctx, func() (bool, error) { now = p.interval; return tombstone == 0 || now.Latest != 0, nil }); err != nil {
-		return p.getRefusal(replica.OutcomeOverloaded)
+		return p.refuseForLoad(flowcontrol.CauseDeadline)
 	}
 	if tombstone > order.ConvertTimestamp(now.Latest) { // It is from a partition whose cluster time is ahead (rule S10).
 		tombstone = 0

@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -44,7 +45,7 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) operation
 	case p.backgroundReads.scanSemaphore <- struct{}{}:
 		defer func() { <-p.backgroundReads.scanSemaphore }()
 	case <-ctx.Done():
-		return p.getRefusal(replica.OutcomeOverloaded)
+		return p.refuseForLoad(flowcontrol.CauseDeadline)
 	}
 	var movedReply *operation.Reply
 	snapshot, err := p.openViewAfter(ctx, statemachine.ViewOptions{}, func() {
@@ -53,7 +54,7 @@ func (p *Partition) readSnapshot(read *submission, now order.Interval) operation
 		}
 	})
 	if err != nil {
-		return p.getRefusal(replica.OutcomeOverloaded)
+		return p.refuseForLoad(flowcontrol.CauseDeadline)
 	}
 	defer snapshot.Close()
 	if movedReply != nil {
@@ -73,7 +74,7 @@ func (p *Partition) scanSnapshot(ctx context.Context, snapshot *statemachine.Sna
 	now.Earliest = min(now.Earliest, earliest)
 	reply := readRows(cancelableSnapshot{snapshot, ctx}, now)
 	if ctx.Err() != nil {
-		return p.getRefusal(replica.OutcomeOverloaded)
+		return p.refuseForLoad(flowcontrol.CauseDeadline)
 	}
 	return operation.NewExecutedReply(reply)
 }

@@ -44,7 +44,7 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 	if queue, request := &p.backgroundReads.queue, submitted.getRequest(); queue.HasCapacity(&request, maxCount) {
 		queue.Push(request, submitted)
 	} else {
-		p.shedOperation(submitted, flowcontrol.CauseQueueFull)
+		submitted.done(p.refuseForLoad(flowcontrol.CauseQueueFull))
 	}
 }
 
@@ -88,7 +88,7 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 	reads := &p.backgroundReads
 	isExpired := func(request *flowcontrol.Request) bool { return request.IsExpired(p.now.Monotonic) }
 	reads.queue.RemoveOldest(isExpired, func(request *flowcontrol.Request, expired *submission) {
-		p.shedOperation(expired, request.GetExpiryCause(p.now.Monotonic))
+		expired.done(p.refuseForLoad(request.GetExpiryCause(p.now.Monotonic)))
 	})
 	for sliceStart := time.Now(); reads.queue.GetLength() > 0 && reads.runningCount.Load() < maxBackgroundReads; {
 		reads.queue.ServeNext(p.now.Monotonic, func(uint16) bool { return true }, func(*flowcontrol.Request, *submission) bool { return true }, func(_ *flowcontrol.Request, next *submission) {

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/version"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/storage/wal"
@@ -105,6 +106,9 @@ func (c *Collector) collectOperations(s scrape) {
 	forwarded := c.Router.GetForwardCounts()
 	s.addCounter("onetrip_forwarded_operations_total", forwardedHelp, forwarded.OwnSite, "destination", "own_site")
 	s.addCounter("onetrip_forwarded_operations_total", forwardedHelp, forwarded.OtherSite, "destination", "other_site")
+	for cause, count := range c.Router.GetRefusalCounts() {
+		s.addCounter("onetrip_routing_refusals_total", "Operations that this node refused for load without a replica's reply.", count, "cause", flowcontrol.Cause(cause).String())
+	}
 	collectCommands(s, &c.Server.Statistics)
 	s.addGauge("onetrip_client_connections", "Open client connections.", float64(c.Server.GetConnectionCount()))
 	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(c.Server.GetConnectionLimit()))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/execution/transaction"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // This file computes the offers for this site's pieces (rules X1 to X3), and applies the results of their negotiations.
@@ -21,7 +22,7 @@ func (q *request) Refuse(refusal transaction.Refusal) {
 	case transaction.RefusalReturned:
 		q.returnRequest()
 	case transaction.RefusalOverloaded:
-		outcome = OutcomeOverloaded
+		outcome, q.refusalCause = OutcomeOverloaded, flowcontrol.CausePartner
 	case transaction.RefusalRestoring:
 		outcome = OutcomeRestoring
 	case transaction.RefusalPaused:

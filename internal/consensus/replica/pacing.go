@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // A request can still be refused, but an issued proposal must reach every replica. So a replica proposes no faster
@@ -97,17 +98,17 @@ func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 	r.followRetryLane(q, e)
 	if r.exceedsRemainingTime(q) {
 		if r.isPastBacklogTimeout(q) {
-			q.deliverResult(OutcomeOverloaded, nil)
+			q.refuseForLoad(flowcontrol.CauseKeyBacklog)
 		}
 		return false
 	}
 	if q.hasAwaitedClaim && !q.IsRead && q.deadline-r.now.Monotonic < r.roundTimeout { // Its outcome would be unknown.
-		q.deliverResult(OutcomeOverloaded, nil)
+		q.refuseForLoad(flowcontrol.CauseDeadline)
 		return false
 	}
 	// A large payload is exempt, since the links have carried it by the time of its attempt.
 	if pacer.minRemainingTime > 0 && !q.IsRead && len(q.Payload) <= maxUnsplitBytes && q.deadline-r.now.Monotonic < pacer.minRemainingTime {
-		q.deliverResult(OutcomeOverloaded, nil)
+		q.refuseForLoad(flowcontrol.CauseLinkBacklog)
 		return false
 	}
 	if pacer.isSpreading && len(q.Payload) > maxUnsplitBytes {
@@ -118,7 +119,7 @@ func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 	if !isSpread {
 		pacer.isSpreading, pacer.isSpreadSlow = true, isSlow
 		if q.deadline-r.now.Monotonic < r.roundTimeout {
-			q.deliverResult(OutcomeOverloaded, nil)
+			q.refuseForLoad(flowcontrol.CauseLinkBacklog)
 		}
 	}
 	return isSpread

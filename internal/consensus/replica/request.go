@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/execution/transaction"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 const (
@@ -41,6 +42,7 @@ type request struct {
 	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
 	isReturned             bool // with OutcomeReturned
+	refusalCause           flowcontrol.Cause
 	hasConflict            bool
 	hasAwaitedClaim        bool // its slots were still arriving at some check
 	needsUndeclaredKeys    bool // see declareUndeclaredKeys
@@ -75,9 +77,11 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case r.isRefusedForPartner(&submitted):
 		submitted.Done(Result{Outcome: r.selectStallOutcome()})
 		return
-	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes,
-		submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys, submitted.Transaction) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction)):
-		submitted.Done(Result{Outcome: OutcomeOverloaded})
+	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes:
+		submitted.Done(Result{Outcome: OutcomeOverloaded, Cause: flowcontrol.CauseMemory})
+		return
+	case submitted.Transaction != nil && (r.exceedsPieceWindow(submitted.Keys, submitted.Transaction) || r.exceedsKeyBacklog(submitted.Keys, submitted.Transaction)):
+		submitted.Done(Result{Outcome: OutcomeOverloaded, Cause: flowcontrol.CauseKeyBacklog})
 		return
 	case submitted.Transaction != nil:
 		r.enterPieceWindows(&submitted)
@@ -164,7 +168,7 @@ func (r *Replica) assignRequests() {
 			q.returnRequest()
 		}
 		if hasLeft || r.isSealedBacklog(q) {
-			q.deliverResult(OutcomeOverloaded, nil)
+			q.refuseForLoad(flowcontrol.CauseLinkBacklog)
 		}
 		if r.isRefusedForPartner(&q.Request) {
 			q.deliverResult(r.selectStallOutcome(), nil)
@@ -323,12 +327,17 @@ func (q *request) hasUnfinishedPredecessor() bool {
 	return slices.ContainsFunc(q.predecessors, func(p *request) bool { return !p.isFinished })
 }
 
+func (q *request) refuseForLoad(cause flowcontrol.Cause) {
+	q.refusalCause = cause
+	q.deliverResult(OutcomeOverloaded, nil)
+}
+
 // deliverResult calls Done, unless the request was answered before.
 func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
 		q.isReturned = q.isReturned || outcome == OutcomeMoved && q.Claims.CountSlots() > 1 // Its successors in the other slots must not overtake it.
-		q.Done(Result{Outcome: outcome, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict, RequiredInput: q.requiredInput,
+		q.Done(Result{Outcome: outcome, Cause: q.refusalCause, Reply: reply, Usage: q.usage, AttemptCount: q.attemptCount, HasConflict: q.hasConflict, RequiredInput: q.requiredInput,
 			Times: RequestTimes{q.arrivalTime, q.assignedAt, q.committedAt, q.batchedAt}})
 	}
 }

@@ -22,6 +22,7 @@ const (
 type core struct {
 	clusterVersion *version.Active
 	forwarded      ForwardCounts
+	refusalCounts  RefusalCounts
 
 	// Times are relative to startTime.
 	startTime   time.Time

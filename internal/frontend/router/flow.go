@@ -56,9 +56,12 @@ func (c *core) submitOperation(session operation.Session, compiled command.Opera
 	c.taskCount++
 	submitted := task{operation: compiled, requester: from, submitTime: c.now, deadline: c.convertDeadline(&compiled), index: c.taskCount}
 	switch {
-	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&compiled) > c.maxHeldBytes,
-		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, compiled.Partition}], &compiled):
-		c.sendReply(from, operation.ReplyOverloaded)
+	case c.isTooLateToStart(&submitted):
+		c.sendReply(from, c.refuseForLoad(flowcontrol.CauseDeadline))
+	case c.requestBytes+getChargedBytes(&compiled) > c.maxHeldBytes:
+		c.sendReply(from, c.refuseForLoad(flowcontrol.CauseMemory))
+	case from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, compiled.Partition}], &compiled):
+		c.sendReply(from, c.refuseForLoad(flowcontrol.CauseLinkBacklog))
 	case from.connection.IsBlocked(&submitted.operation):
 		c.sendReply(from, operation.ReplyBehindUnknown)
 	case from.link != nil || from.isAddressed:
@@ -130,7 +133,7 @@ func (c *core) advanceFlow(f *flow) {
 					c.answerRequest(r, c.getReturnRefusal(r))
 				case !canUseLink(selected.link, f, &r.operation), c.hasWaitedTooLong(f):
 					selected.link.congestion.sheddingEnd = c.now + flowcontrol.SheddingDuration
-					c.answerRequest(r, operation.ReplyOverloaded)
+					c.answerRequest(r, c.refuseForLoad(flowcontrol.CauseLinkBacklog))
 				default:
 					c.dispatchRequest(r)
 					f.advanceFirstWaiting()
@@ -279,7 +282,7 @@ func (c *core) receiveReply(r *request, reply operation.Reply) {
 	}
 	c.adjustCredits(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
-		reply = operation.ReplyOverloaded
+		reply = c.refuseForLoad(flowcontrol.CauseMemory)
 	}
 	if r.requester.link == nil && reply.Outcome == replica.OutcomeMoved {
 		reply = c.handleMovedReply(r, reply)

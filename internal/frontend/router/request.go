@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
@@ -102,7 +103,7 @@ func (c *core) getLostReply(r *request) operation.Reply {
 // Only a throttle or a replica's refusal shows that load was the cause.
 func (c *core) getRouteRefusal(r *request) operation.Reply {
 	if r.wasThrottled || r.followsOverload() {
-		return operation.ReplyOverloaded
+		return c.refuseForLoad(flowcontrol.CauseStall)
 	}
 	return c.getNoRouteRefusal(r)
 }
@@ -111,7 +112,7 @@ func (c *core) getRouteRefusal(r *request) operation.Reply {
 func (c *core) getNoRouteRefusal(r *request) operation.Reply {
 	if r.state != stateOutstanding && c.isDelayedByPartner(r) && c.isTooLateToStart(&r.task) ||
 		c.getOwnSiteRoute(r.flow.key.partition).isRedirecting(r.flow.key.partition) { // That replica has a majority.
-		return operation.ReplyOverloaded
+		return c.refuseForLoad(flowcontrol.CauseStall)
 	}
 	return operation.ReplyNoQuorum
 }

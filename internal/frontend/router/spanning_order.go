@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 )
 
 // A spanningRead may have to be repeated, which must not reorder it in its session. A later read of its keys is therefore answered
@@ -129,7 +130,7 @@ func (c *core) repeatConnectedReads(read *spanningRead) {
 	slices.SortFunc(connected, compareReads)
 	for _, next := range connected {
 		if next.isWrite() && c.isTooLateToStart(&next.task) {
-			c.sendReply(next.requester, operation.ReplyOverloaded)
+			c.sendReply(next.requester, c.refuseForLoad(flowcontrol.CauseDeadline))
 		} else {
 			c.routeTaskAgain(next.session, &next.task)
 		}

@@ -203,3 +203,15 @@ func TestTimeoutOfAnOldCommandThrottlesNoBurst(t *testing.T) {
 		s.submitLines(fmt.Sprint("SET d ", index))
 	}
 }
+
+func TestRouterCountsItsOwnRefusalsByCause(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("GET a")
+	s.expectSent("1:a")
+	s.sent[0].done(operation.ReplyOverloaded)
+	s.maxHeldBytes = 0
+	s.submitLines("GET a")
+	if expected := (RefusalCounts{flowcontrol.CauseMemory: 1}); s.refusalCounts != expected {
+		t.Errorf("the counts are %v; expected %v, without the replica's refusal", s.refusalCounts, expected)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
+	"github.com/vurelia/onetrip/internal/partition/flowcontrol"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 )
 
@@ -56,7 +57,7 @@ func (c *core) routeMultiSlotTask(session operation.Session, t *task) {
 		t.operation.Partition = parts[0].Partition
 		c.startRequest(session, t)
 	case len(c.throttles) > 0 && slices.ContainsFunc(parts, isThrottled):
-		c.sendReply(t.requester, operation.ReplyOverloaded)
+		c.sendReply(t.requester, c.refuseForLoad(flowcontrol.CauseThrottle))
 	default:
 		c.startTransaction(&transaction{task: *t, session: session, pendingCount: len(parts)}, parts)
 	}
@@ -189,13 +190,13 @@ func (c *core) dispatchTransaction(t *transaction) {
 	remote, hasSite := c.selectSite(t)
 	switch {
 	case c.isTooLateToStart(&t.task) && hasSite && t.pieces[0].queueTime == c.now: // It has not waited for a route.
-		c.refusePieces(t, operation.ReplyOverloaded)
+		c.refusePieces(t, c.refuseForLoad(flowcontrol.CauseDeadline))
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
 		c.refuseUnroutedPieces(t)
 	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(c.getPieceRoute(r, remote)) }):
 	case remote != nil && c.waitForBudget(t, remote):
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
-		c.refusePieces(t, operation.ReplyOverloaded)
+		c.refusePieces(t, c.refuseForLoad(flowcontrol.CauseLinkBacklog))
 	default:
 		t.dispatchCount, t.dispatchTime = t.dispatchCount+1, c.now
 		participation := &command.Participation{TransactionID: rand.Uint64() | 1, Partitions: t.pieces[0].operation.Participation.Partitions}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/liveness"
-	"github.com/vurelia/onetrip/internal/operation"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -275,10 +274,11 @@ func TestRecoveryAfterSlowLinksDoesNotOvershoot(t *testing.T) {
 }
 
 func checkSuddenOverload(capacity int) error {
+	const requestTimeout = 3100 * time.Millisecond // that of package operation, which imports this one
 	m := clusterModel{offeredRate: 32_000, capacity: capacity}
 	m.runModel()
-	if highest := slices.Max(m.latencies[0]); highest > operation.RequestTimeout {
-		return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, operation.RequestTimeout)
+	if highest := slices.Max(m.latencies[0]); highest > requestTimeout {
+		return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, requestTimeout)
 	}
 	return nil
 }

@@ -2,26 +2,6 @@ package flowcontrol
 
 import "time"
 
-// Cause says why an operation is refused.
-type Cause uint8
-
-// The causes of a refusal.
-const (
-	// CauseQueueFull means that the queue has no capacity for the operation's slot and session.
-	CauseQueueFull Cause = iota
-	// CauseTimeout means that the operation has waited for MaxWait, or for sheddingWait while shedding.
-	CauseTimeout
-	// CauseDeadline means that the operation would not pass the backlog by its StartDeadline. It may have spent its time elsewhere.
-	CauseDeadline
-	// CauseStoreBacklog means that the store does not keep up with the writes.
-	CauseStoreBacklog
-	// CauseDiskBacklog means that the disk does not keep up with the reads of evicted rows.
-	CauseDiskBacklog
-)
-
-// CauseNames has the name of each Cause in metrics.
-var CauseNames = [...]string{"queue_full", "timeout", "deadline", "store_backlog", "disk_backlog"}
-
 // sheddingState says whose operations a Controller refuses.
 type sheddingState uint8
 
