@@ -32,6 +32,7 @@ var mutations = slices.Concat(
 	membershipMutations,
 	multiSlotMutations,
 	verdictMutations,
+	guardMutations,
 	payloadMutations,
 	progressMutations,
 	permissionMutations,

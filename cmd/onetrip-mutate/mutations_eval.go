@@ -48,7 +48,7 @@ var evalMutations = []mutation{
 		"return appendSlotMarkers(operation, operation.HasScript, true)", "return operation.Keys",
 		"frontend/router.TestScriptKeepsOrderInItsSlotWhileTheSlotMoves"},
 	{"rule 21: an attempt shares no key with its predecessor", "listAttemptKeys",
-		"if !q.hasSlotPredecessors {", "if true {",
+		"q.hasSlotPredecessors || ", "",
 		"testing/sim.TestRandomFaultsWithScripts"},
 	{"eval: each new script costs its pipeline a round trip", "declareUndeclaredKeys",
 		"q.MayBecomeSlotWide && q.attemptCount > 1", "false",

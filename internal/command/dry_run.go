@@ -16,6 +16,8 @@ type DryRun struct {
 	CopiedBytes int
 	// ReplyBytes is the length of the values in the reply.
 	ReplyBytes int
+	// Guard is nil unless the write is a transaction that fails a check, and a guard could show that.
+	Guard *order.Guard
 }
 
 // DryRunWrite returns the DryRun of payload at now.
@@ -25,6 +27,7 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 	if err != nil || x.program.isSingle(registry.OpcodeSweepKeys) || x.program.isSingle(registry.OpcodeWriteRows) {
 		return dryRun
 	}
+	dryRun.Guard = x.buildGuard()
 	dryRun.UndeclaredKeys = x.findUndeclaredKeys()
 	for _, e := range x.entries.list {
 		if e.GetLength() >= rowformat.LongValueBytes || x.program.hasInvocation {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/command/registry"
@@ -114,7 +115,7 @@ func (x *executor) returnToPool() {
 // declared holds the Operation's Keys, and any counters added to them since.
 //
 // If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
-// proposed again with them. Otherwise reply is the typed reply, or nil if needsReply is false.
+// proposed again with them. For a guard it means that the whole transaction must be proposed. Otherwise reply is the typed reply, or nil if needsReply is false.
 //
 // An error means that this binary does not implement all of payload, or wraps ErrCorruptCollection.
 // Nothing was changed, and the replica must stop.
@@ -141,6 +142,8 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		x.raiseTokenBound(&x.program.instructions[0])
 	case x.program.isSingle(registry.OpcodeClearTombstones):
 		x.clearTombstones(&x.program.instructions[0])
+	case x.program.isGuard && !x.isGuardConclusive():
+		return nil, declared, nil
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
 	default:
@@ -292,15 +295,19 @@ func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
 		if check.Opcode == registry.OpcodeCheck && !x.loadOnlyEntry(check).MeetsConditions(check) {
-			x.reply.WriteError(newCheckError(index, check))
+			x.reply.WriteEncoded(encodeCheckError(x.program.getWholeIndex(index), check))
 			return false
 		}
 	}
 	return true
 }
 
-func newCheckError(index int, check *registry.Instruction) error {
-	return fmt.Errorf("CHECKFAILED %d %s", index, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes))
+// encodeCheckError returns the reply for a check that fails. Every replica builds it for the token of each refused hold.
+func encodeCheckError(index int, check *registry.Instruction) []byte {
+	const prefix, maxIndexBytes = "-CHECKFAILED ", 8
+	key := registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes)
+	buffer := append(make([]byte, 0, len(prefix)+maxIndexBytes+len(key)+len(registry.LineEnd)), prefix...)
+	return append(append(append(strconv.AppendInt(buffer, int64(index), 10), ' '), key...), registry.LineEnd...)
 }
 
 // newAbortError is for a transaction with a CHECK, whose instruction at index has given errorReply.

@@ -93,7 +93,11 @@ func (f *Forecaster) addProposal(state State, p *verdict.Pending) (err error) {
 	if len(p.Payload) > 0 && len(p.Payload) <= maxSeparableBytes {
 		x, decodeError := acquireExecutor(state, order.Interval{}, p.Payload)
 		x.position, x.declared, x.rules = p.Position, p.Keys, *getPayloadRules(p.Payload)
-		if f.x = x; decodeError == nil && x.isForecastable(p) {
+		if f.x = x; decodeError == nil && x.program.isGuard { // It changes only its token, and may have no effect.
+			x.program.locateKeys()
+			f.accessToken()
+			isBounded = true
+		} else if decodeError == nil && x.isForecastable(p) {
 			isBounded, isEffective, err = f.evaluateProposal(p)
 		}
 		x.returnToPool()

@@ -18,6 +18,8 @@ const piecePayloadVersion = 13
 const (
 	pieceFlagUsesVerdicts uint8 = 1 << iota
 	pieceFlagHasSubtransaction
+	// pieceFlagIsGuard starts a guard instead of a piece.
+	pieceFlagIsGuard
 )
 
 // pieceHeader identifies a transaction, and one of its participants.
@@ -79,7 +81,7 @@ func decodePiece(payload []byte) (decoded piece, isPiece bool) {
 		decodeTimeBounds(decoder, new(interval))
 		decoded.encodedTimeBounds = payload[:decoder.GetOffset()]
 	}
-	if !codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) {
+	if !codec.HasVersion(decoder.GetBytes(), piecePayloadVersion) || startsGuard(decoder.GetBytes()) {
 		return decoded, false
 	}
 	serializePieceHeader(decoder, &decoded.pieceHeader)

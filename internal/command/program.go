@@ -61,10 +61,10 @@ type program struct {
 
 	// hasInvocation is set by a decoder for an OpcodeInvoke.
 	hasInvocation bool
-	// isPiece is set by restrictToPiece and decodeSubtransaction. header is valid with it.
-	isPiece        bool
-	header         pieceHeader
-	subtransaction subtransaction
+	// isPiece and isGuard are set by a decoder. header is valid with isPiece.
+	isPiece, isGuard bool
+	header           pieceHeader
+	subtransaction   subtransaction
 	// slots caches the result of listSlots.
 	slots []uint16
 
@@ -182,10 +182,14 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 		decodeTimeBounds(decoder, &p.timeBounds)
 		serializeTokenFingerprint(decoder, &p.tokenFingerprint)
 	}
+	if p.isGuard = startsGuard(decoder.GetBytes()); p.isGuard {
+		return p.decodePart(decoder.GetBytes()[1:], needsInstructions)
+	}
 	encodedTimeBounds, isPiece := payload[:decoder.GetOffset()], codec.HasVersion(decoder.GetBytes(), piecePayloadVersion)
 	if isPiece {
 		if serializePieceHeader(decoder, &p.header); p.header.usesVerdicts {
-			return p.decodeSubtransaction(encodedTimeBounds, needsInstructions)
+			p.isPiece, p.subtransaction.participantIndex, p.subtransaction.encodedTimeBounds = true, int(p.header.index), encodedTimeBounds
+			return p.decodePart(p.header.subtransaction, needsInstructions)
 		}
 	}
 	p.decodeProgram(decoder, needsInstructions)

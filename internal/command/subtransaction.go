@@ -13,7 +13,7 @@ import (
 // The router compiles each participant's instructions of a separable transaction into a program of their own (rule V1).
 // A piece has that program before the whole one, which only an attempt that exchanges rows needs.
 
-// subtransaction precedes one participant's program, and relates that to the whole transaction.
+// subtransaction precedes one participant's program, or a guard's, and relates that to the whole transaction.
 type subtransaction struct {
 	isAssembler bool
 	// instructionCount and hasCheck describe the whole transaction.
@@ -62,58 +62,80 @@ func addSubtransactions(headers []pieceHeader, payload []byte) {
 	}
 }
 
-// encodeSubtransaction returns the keys, instructions and token of a decoded, separable program that belong to the participant of header.
-// The first participant has the instructions without a key. The result is nil if it would name a counter by a word and not by its index.
+// encodeSubtransaction returns encodePart for the participant of header. The first participant has the instructions without a key.
 func (p *program) encodeSubtransaction(header *pieceHeader) []byte {
+	isAssembler := header.index == 0
+	if p.tokenKey != nil {
+		isAssembler = header.hasSlot(rowformat.DecodeSlot(p.tokenKey))
+	}
+	return p.encodePart(nil, isAssembler, len(header.slots) > 1, func(_ int, i *registry.Instruction) bool {
+		if i.Opcode == registry.OpcodeLiteral {
+			return header.index == 0
+		}
+		return header.hasSlot(rowformat.DecodeSlot(p.table.getStorageKey(int(i.KeyIndex))))
+	})
+}
+
+// encodePart returns prefix, a subtransaction, and a program with the selected instructions of a decoded one and their keys.
+// An assembler's has the token. The result is nil if it would name a counter by a word and not by its index.
+func (p *program) encodePart(prefix []byte, isAssembler, hasSeveralSlots bool, isSelected func(index int, i *registry.Instruction) bool) []byte {
 	x := executorPool.Get().(*executor)
 	x.program = &x.decoded
 	defer x.returnToPool()
-	own, s := x.program, &x.program.subtransaction
-	own.startTransaction()
-	own.table.hasSeveralSlots, s.instructionCount = len(header.slots) > 1, uint32(len(p.instructions))
-	if s.isAssembler = header.index == 0; p.tokenKey != nil {
-		if s.isAssembler = header.hasSlot(rowformat.DecodeSlot(p.tokenKey)); s.isAssembler {
-			digest := sha256.Sum256(p.getIdentifyingBytes())
-			own.tokenKey, own.tokenScopeKey, own.retention, s.digest = p.tokenKey, p.tokenScopeKey, p.retention, digest[:]
-		}
+	part, s := x.program, &x.program.subtransaction
+	part.startTransaction()
+	part.table.hasSeveralSlots, s.isAssembler, s.instructionCount = hasSeveralSlots, isAssembler, uint32(len(p.instructions))
+	if isAssembler && p.tokenKey != nil {
+		digest := sha256.Sum256(p.getIdentifyingBytes())
+		part.tokenKey, part.tokenScopeKey, part.retention, s.digest = p.tokenKey, p.tokenScopeKey, p.retention, digest[:]
 	}
 	var copied registry.Instruction // addInstruction renumbers its keys.
 	for index := range p.instructions {
-		i, isOwn := &p.instructions[index], header.index == 0
-		if s.hasCheck = s.hasCheck || i.Opcode == registry.OpcodeCheck; i.Opcode != registry.OpcodeLiteral {
-			isOwn = header.hasSlot(rowformat.DecodeSlot(p.table.getStorageKey(int(i.KeyIndex))))
-		}
-		if isOwn {
+		i := &p.instructions[index]
+		if s.hasCheck = s.hasCheck || i.Opcode == registry.OpcodeCheck; isSelected(index, i) {
 			copied, s.instructionIndexes = *i, append(s.instructionIndexes, uint32(index))
-			own.addInstruction(&copied)
+			part.addInstruction(&copied)
 		}
 	}
-	if len(own.added.counters) > 0 {
+	if len(part.added.counters) > 0 {
 		return nil
 	}
 	encoder := codec.NewEncoder(x.encoded[:0])
 	serializeSubtransaction(encoder, s)
-	own.serializeKeys(encoder)
-	codec.Length(encoder, own.added.count)
+	part.serializeKeys(encoder)
+	codec.Length(encoder, part.added.count)
 	x.encoded = encoder.GetBytes()
-	return slices.Concat(x.encoded, own.added.encoded)
+	return slices.Concat(prefix, x.encoded, part.added.encoded)
 }
 
-// decodeSubtransaction fills p from its header, which uses verdicts.
-func (p *program) decodeSubtransaction(encodedTimeBounds []byte, needsInstructions bool) error {
-	s, decoder := &p.subtransaction, codec.NewDecoder(p.header.subtransaction)
-	p.isPiece, s.isRestricted, s.participantIndex, s.encodedTimeBounds = true, true, int(p.header.index), encodedTimeBounds
+// decodePart fills p from a result of encodePart, without its prefix.
+func (p *program) decodePart(encoded []byte, needsInstructions bool) error {
+	s, decoder := &p.subtransaction, codec.NewDecoder(encoded)
+	s.isRestricted = true
 	serializeSubtransaction(decoder, s)
 	p.decodeProgram(decoder, needsInstructions)
 	switch {
 	case !p.isSeparable():
-		decoder.Fail("piece exchanges verdicts, but its transaction is not separable")
+		decoder.Fail("part of a transaction is not separable")
 	case needsInstructions && len(s.instructionIndexes) != len(p.instructions):
-		decoder.Fail("piece has %d indexes for %d instructions", len(s.instructionIndexes), len(p.instructions))
+		decoder.Fail("part of a transaction has %d indexes for %d instructions", len(s.instructionIndexes), len(p.instructions))
 	case p.tokenKey != nil && len(s.digest) != sha256.Size:
-		decoder.Fail("piece has a token, and a digest of %d bytes", len(s.digest))
+		decoder.Fail("part of a transaction has a token, and a digest of %d bytes", len(s.digest))
 	}
 	return decoder.Finish()
+}
+
+// getWholeIndex returns the index in the client's transaction of the program's instruction at index.
+func (p *program) getWholeIndex(index int) int {
+	if p.subtransaction.isRestricted {
+		return int(p.subtransaction.instructionIndexes[index])
+	}
+	return index
+}
+
+// needsWholeProgram reports whether the result of encodePart cannot be compared with a stored token.
+func needsWholeProgram(stored *rowformat.TokenRecord) bool {
+	return stored.IsScoped() || stored.IsPartialAbort() || stored.HasReply() && !stored.HasDigest
 }
 
 // RequireRows makes a piece with time bounds exchange rows instead of verdicts. It must not be a result of TrimPiece.

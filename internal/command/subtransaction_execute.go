@@ -25,7 +25,7 @@ func acquireSubtransaction(state State, position order.Position, payload []byte,
 		err = x.program.validateInstructions(payload)
 	}
 	x.position, x.rules = position, *getPayloadRules(payload)
-	if s := &x.program.subtransaction; err == nil && (!s.isRestricted || s.participantIndex >= participantCount || x.rules.clusterVersion < 2) {
+	if s := &x.program.subtransaction; err == nil && (!x.program.header.usesVerdicts || s.participantIndex >= participantCount || x.rules.clusterVersion < 2) {
 		err = fmt.Errorf("the payload is not a separable piece of cluster version 2 or later with an index below %d", participantCount)
 	}
 	return x, err
@@ -98,7 +98,7 @@ func (x *executor) evaluateOwnKeys() (own verdict.Verdict, result participantRes
 	if x.program.tokenKey != nil {
 		switch stored, isStored := x.findStoredToken(); {
 		case !isStored:
-		case stored.IsScoped() || stored.IsPartialAbort() || stored.HasReply() && !stored.HasDigest: // Only the whole program can be compared with it.
+		case needsWholeProgram(&stored):
 			own.Outcome = verdict.NeedsRows
 			return own, result
 		default:
@@ -151,14 +151,14 @@ func (x *executor) evaluateOwnInstructions() (verdict.Outcome, participantResult
 	p, s := x.program, &x.program.subtransaction
 	for index := range p.instructions {
 		if check := &p.instructions[index]; check.Opcode == registry.OpcodeCheck && !x.loadOnlyEntry(check).MeetsConditions(check) {
-			wholeIndex := int(s.instructionIndexes[index])
-			return verdict.Fails, participantResult{failureRank: uint32(1 + wholeIndex), failure: registry.EncodeError(newCheckError(wholeIndex, check))}
+			wholeIndex := p.getWholeIndex(index)
+			return verdict.Fails, participantResult{failureRank: uint32(1 + wholeIndex), failure: encodeCheckError(wholeIndex, check)}
 		}
 	}
 	result := participantResult{replies: x.subtransactionReplies[:0]}
 	x.copiedBytes = 0
 	for index := range p.instructions {
-		wholeIndex := int(s.instructionIndexes[index])
+		wholeIndex := p.getWholeIndex(index)
 		x.reply.ClearBuffer()
 		if x.runInstruction(&p.instructions[index]); s.hasCheck && x.reply.FirstError != nil {
 			failure := registry.EncodeError(newAbortError(wholeIndex, x.reply.FirstError))

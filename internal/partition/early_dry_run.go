@@ -41,7 +41,7 @@ func (p *Partition) dryRunEarly(submitted *submission) {
 		e.dryRunner = p.options.Machine.NewSingleDryRunner()
 	}
 	if dryRun := e.dryRunner.DryRunWrite(now, write); len(dryRun.RewrittenBytes) == 0 && dryRun.ReplyBytes == 0 {
-		submitted.declareUndeclaredKeys(&dryRun)
+		submitted.applyDryRun(&dryRun)
 		submitted.hasDryRun = true
 	}
 }

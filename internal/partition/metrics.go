@@ -28,6 +28,8 @@ var eventMetrics = [...]struct {
 	{"onetrip_rejections_total", "Proposals that this node's replicas rejected.", func(c *replica.Counters) uint64 { return c.Rejections }},
 	{"onetrip_exclusions_total", "Known proposals of any site that were excluded.", func(c *replica.Counters) uint64 { return c.Exclusions }},
 	{"onetrip_pieces_total", "Pieces of transactions across partitions that this node's replicas executed.", func(c *replica.Counters) uint64 { return c.ExecutedPieces }},
+	{"onetrip_guards_total", "Transactions of this site that proposed only their first checks and their token.", func(c *replica.Counters) uint64 { return c.Guards }},
+	{"onetrip_inconclusive_guards_total", "Guards whose transactions needed a second proposal.", func(c *replica.Counters) uint64 { return c.InconclusiveGuards }},
 	{"onetrip_early_verdicts_total", "Verdicts that were published before their pieces led their queues.", func(c *replica.Counters) uint64 { return c.EarlyVerdicts }},
 	{"onetrip_forecast_proposals_total", "Pending proposals that were evaluated for early verdicts, once for each forecast.", func(c *replica.Counters) uint64 { return c.ForecastProposals }},
 	{"onetrip_void_pieces_total", "Pieces of any site whose attempt had no effect.", func(c *replica.Counters) uint64 { return c.VoidPieces }},

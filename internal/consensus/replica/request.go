@@ -86,6 +86,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case submitted.Transaction != nil:
 		r.enterPieceWindows(&submitted)
 	}
+	submitted.Guard = r.selectGuard(submitted.Guard, now.Monotonic)
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.getRequestTimeout())
 	if now.Timestamp != 0 && q.Deadline != 0 {
 		q.deadlineTimestamp = now.Timestamp.Add(q.Deadline - now.Monotonic)
@@ -190,7 +191,7 @@ func (r *Replica) assignRequests() {
 			}
 			return false
 		}
-		pacer.budget -= getWireSize(q.Keys, q.Payload)
+		pacer.budget -= getWireSize(q.getAttemptContent())
 		return true
 	})
 	r.requests.deferral.recordFlush(r.now.Monotonic, pacer.hasDeferred, pacer.isPaused)
@@ -224,7 +225,8 @@ func (r *Replica) addTimeBounds(q *request, s *stream) (payload []byte, ok bool)
 	if q.isCollection {
 		return q.Payload, true
 	}
-	return r.executor.machine.AddTimeBounds(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == s.epoch.number || r.hasSlowLinks())
+	_, payload = q.getAttemptContent()
+	return r.executor.machine.AddTimeBounds(payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == s.epoch.number || r.hasSlowLinks())
 }
 
 // assignAttempt appends a proposal for q to the backlog of s, unless q has a predecessor
@@ -317,6 +319,7 @@ func (r *Replica) resolveAttempt(q *request, state proposalState) {
 			voided.attempt.request, voided.attempt = nil, nil
 			voided.excludedEpoch, voided.exclusionCount = q.excludedEpoch, q.exclusionCount
 			voided.needsUndeclaredKeys = state == stateNoEffect
+			voided.Guard = nil
 			r.queueForAssignment(voided)
 			pending = append(pending, voided.successors...)
 		}

@@ -33,6 +33,7 @@ type requestTable struct {
 	lastNumber         uint64
 	count, byteCount   int
 	slots              slotOrder
+	guards             guardTable
 }
 
 // hashSessionKey is distinct for the keys of one session.

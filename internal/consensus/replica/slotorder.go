@@ -102,16 +102,14 @@ func (s *slotOrder) removeRequest(q *request) {
 }
 
 // listAttemptKeys returns the keys of the next attempt of q. It must execute after each attempt that it names, so it
-// shares a key with each.
+// shares a key with each. A predecessor in its slot may have none of its keys, and a guard omits some (rule G4).
 func (q *request) listAttemptKeys() []order.KeyHash {
-	if !q.hasSlotPredecessors {
-		return q.Keys
-	}
-	keys := slices.Clone(q.Keys)
+	keys, _ := q.getAttemptContent()
 	for _, predecessor := range q.predecessors {
-		if !predecessor.isFinished && !order.HasCommonKey(predecessor.attempt.keys, q.Keys) {
-			keys = append(keys, predecessor.attempt.keys[0])
+		mayLackKey := q.hasSlotPredecessors || q.Guard != nil || predecessor.Guard != nil
+		if mayLackKey && !predecessor.isFinished && !order.HasCommonKey(predecessor.attempt.keys, keys) {
+			keys = normalizeKeys(append(slices.Clip(keys), predecessor.attempt.keys[0]))
 		}
 	}
-	return normalizeKeys(keys)
+	return keys
 }

@@ -46,6 +46,8 @@ type Counters struct {
 	CollectedAnswers   uint64 // to queries for a collected input
 	Suspensions        uint64
 	Rollbacks          uint64 // times that this replica's disk was proven to be rolled back
+	// Guards counts this site's requests that have proposed one, and InconclusiveGuards those of them that had no effect.
+	Guards, InconclusiveGuards uint64
 	// EarlyVerdicts were published before their pieces led their queues. ForecastProposals sums the lengths of the forecasts.
 	EarlyVerdicts     uint64
 	ForecastProposals uint64

@@ -33,6 +33,8 @@ func TestQuickSeeds(t *testing.T) {
 	for _, name := range verdictCounts {
 		delete(report.Counts, name)
 	}
+	delete(report.Counts, "Guards") // They need real commands, so the tests of package nodesim require both.
+	delete(report.Counts, "InconclusiveGuards")
 	for name, count := range report.Counts {
 		if count == 0 {
 			t.Errorf("no seed covers %s", name)
