@@ -1,7 +1,7 @@
 package command
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -54,10 +54,17 @@ func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 	if err != nil {
 		return nil, err
 	}
-	keys := map[uint16][]order.KeyHash{}
-	addKey := func(slot uint16, key []byte) { keys[slot] = append(keys[slot], order.HashKey(key)) }
-	for key := range x.program.iterateKeys() {
-		addKey(slotmap.GetSlot(key), key)
+	const typicalKeyCount = 32
+	keys := make([]slotKey, 0, typicalKeyCount)
+	addKey := func(slot uint16, key []byte) { keys = append(keys, slotKey{slot, order.HashKey(key)}) }
+	if table := &x.program.table; x.program.hasOnlyTableKeys() { // The decoder has computed both.
+		for index, key := range table.keys {
+			keys = append(keys, slotKey{rowformat.DecodeSlot(table.getStorageKey(index)), key.hash})
+		}
+	} else {
+		for key := range x.program.iterateKeys() {
+			addKey(slotmap.GetSlot(key), key)
+		}
 	}
 	for counter := range x.program.iterateUnlistedCounters() {
 		addKey(slotmap.GetSlot(counter), counter)
@@ -69,10 +76,25 @@ func GroupKeysBySlot(payload []byte) (groups []SlotKeys, err error) {
 		}
 	}
 	x.program.visitTokenRows(func(storageKey []byte) { addKey(rowformat.DecodeSlot(storageKey), storageKey) })
-	for _, slot := range slices.Sorted(maps.Keys(keys)) {
-		groups = append(groups, SlotKeys{slot, sortDistinct(keys[slot])})
+	return groupSlotKeys(keys), nil
+}
+
+type slotKey struct {
+	slot uint16
+	hash order.KeyHash
+}
+
+// groupSlotKeys sorts keys. The Keys of its results share one allocation.
+func groupSlotKeys(keys []slotKey) (groups []SlotKeys) {
+	slices.SortFunc(keys, func(a, b slotKey) int { return cmp.Or(int(a.slot)-int(b.slot), cmp.Compare(a.hash, b.hash)) })
+	keys = slices.Compact(keys)
+	hashes, start := make([]order.KeyHash, len(keys)), 0
+	for index, key := range keys {
+		if hashes[index] = key.hash; index+1 == len(keys) || keys[index+1].slot != key.slot {
+			groups, start = append(groups, SlotKeys{key.slot, hashes[start : index+1 : index+1]}), index+1
+		}
 	}
-	return groups, nil
+	return groups
 }
 
 // MayAccessSlots reports whether payload may read or write a row of slots. That includes any payload whose keys do not show its slots.
@@ -109,7 +131,9 @@ func sharesSlot(keys [][]byte, key []byte) bool {
 
 // SplitByOwner returns an Operation without a payload for each owner of the slots in groups, in ascending order.
 // It returns nil if table lacks one of the slots.
-func SplitByOwner(groups []SlotKeys, table slotmap.Table) (parts []Operation) {
+func SplitByOwner(groups []SlotKeys, table slotmap.Table) []Operation {
+	const typicalOwnerCount = 3
+	parts := make([]Operation, 0, min(len(groups), typicalOwnerCount))
 	for _, group := range groups {
 		run := table.FindRun(group.Slot)
 		if run.First, run.Last = group.Slot, group.Slot; run.Version == 0 {

@@ -34,7 +34,7 @@ func serializeEnvelope(c *codec.Coder, e *Envelope) {
 	codec.Fixed(c, &e.Attempt)
 	codec.Signed(c, &e.Timestamp, 0)
 	if count := codec.Length(c, len(e.Participants)); c.IsDecoding() {
-		e.Participants = make([]Participant, count)
+		e.Participants = slices.Grow(e.Participants[:0], count)[:count]
 	}
 	for index := range e.Participants {
 		serializeParticipant(c, &e.Participants[index])
@@ -56,8 +56,13 @@ func (e *Envelope) GetEpoch(partition slotmap.PartitionID) order.Epoch {
 
 // WrapCommand returns the payload of a subtransaction.
 func (e *Envelope) WrapCommand(command []byte) []byte {
-	encoded := codec.AppendEncoded(nil, e, serializeEnvelope)
-	return append(codec.AppendEncoded(make([]byte, 0, 2+len(encoded)+len(command)), &encoded, codec.Bytes), command...)
+	const typicalEnvelopeBytes = 64
+	envelope := codec.NewEncoder(make([]byte, 0, typicalEnvelopeBytes))
+	serializeEnvelope(envelope, e)
+	encoded := envelope.GetBytes()
+	encoder := codec.NewEncoder(make([]byte, 0, 2+len(encoded)+len(command)))
+	codec.Bytes(encoder, &encoded)
+	return append(encoder.GetBytes(), command...)
 }
 
 // splitPayload inverts WrapCommand.
@@ -75,12 +80,17 @@ func UnwrapCommand(payload []byte) (command []byte) {
 
 // DecodeEnvelope returns the zero value for a malformed payload, whose subtransaction therefore has no effect.
 func DecodeEnvelope(payload []byte) (decoded Envelope) {
+	decoded.decodePayload(payload)
+	return decoded
+}
+
+// decodePayload is DecodeEnvelope that uses the capacity of e.Participants.
+func (e *Envelope) decodePayload(payload []byte) {
 	encoded, _ := splitPayload(payload)
 	decoder := codec.NewDecoder(encoded)
-	if serializeEnvelope(decoder, &decoded); decoder.Finish() != nil {
-		return Envelope{}
+	if serializeEnvelope(decoder, e); decoder.Finish() != nil {
+		*e = Envelope{}
 	}
-	return decoded
 }
 
 // DecodeAttemptID returns the Attempt of DecodeEnvelope.

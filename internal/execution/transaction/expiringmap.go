@@ -23,7 +23,7 @@ func (m *expiringMap[K, V]) putValue(key K, value V, size, maxGenerationBytes in
 		m.startGeneration()
 	}
 	if m.current == nil {
-		m.current = map[K]V{}
+		m.current = make(map[K]V, len(m.previous))
 	}
 	m.current[key] = value
 	m.currentBytes += entryOverheadBytes + size

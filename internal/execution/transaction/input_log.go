@@ -27,6 +27,7 @@ type retainedInputs struct {
 type InputLog struct {
 	entries   []retainedInputs
 	byteCount int
+	buffer    []byte // of RetainInputs
 	// The first loggedCount entries are in the log. A running rewrite must pass the first rewriteCount.
 	loggedCount, rewriteCount int
 	dependencies              inputDependencies
@@ -35,7 +36,12 @@ type InputLog struct {
 // SerializePartnerInputs codes an element of the result of CollectUnlogged.
 func SerializePartnerInputs(c *codec.Coder, coded *PartnerInputs) {
 	codec.Fixed(c, &coded.Attempt)
-	codec.Slice(c, &coded.Inputs, codec.Bytes)
+	if count := codec.Length(c, len(coded.Inputs)); c.IsDecoding() && count > 0 {
+		coded.Inputs = make([][]byte, count)
+	}
+	for index := range coded.Inputs {
+		codec.Bytes(c, &coded.Inputs[index])
+	}
 }
 
 // GetPartnerInputs returns what the InputLog needs of s, which is finished.
@@ -51,7 +57,10 @@ func (s *Subtransaction) GetPartnerInputs() PartnerInputs {
 // RetainInputs keeps retained until a checkpoint at resultPosition is durable. offset is no later than the next record.
 // It returns the encoded size.
 func (l *InputLog) RetainInputs(retained PartnerInputs, resultPosition order.Position, offset uint64) (size int) {
-	added := retainedInputs{resultPosition, offset, codec.AppendEncoded(nil, &retained, SerializePartnerInputs)}
+	encoder := codec.NewEncoder(l.buffer[:0])
+	SerializePartnerInputs(encoder, &retained)
+	l.buffer = encoder.GetBytes()
+	added := retainedInputs{resultPosition, offset, slices.Clone(l.buffer)}
 	l.entries, l.byteCount = append(l.entries, added), l.byteCount+len(added.encoded)
 	l.dependencies.retained++
 	return len(added.encoded)

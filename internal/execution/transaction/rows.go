@@ -63,9 +63,15 @@ func serializeBound(c *codec.Coder, b *bound) {
 	order.SerializePosition(c, &b.position, 0)
 }
 
+const rowKeyBytes = 1 + 8 + 8
+
 func buildRowKey(kind byte, position order.Position) []byte {
-	key := append(make([]byte, 0, 1+8+8), kind)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, uint64(position.Epoch)), uint64(position.Timestamp))
+	return appendRowKey(make([]byte, 0, rowKeyBytes), kind, position)
+}
+
+func appendRowKey(buffer []byte, kind byte, position order.Position) []byte {
+	buffer = append(buffer, kind)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, uint64(position.Epoch)), uint64(position.Timestamp))
 }
 
 func (x *Rows) putRow(position order.Position, key, value []byte) {
@@ -75,9 +81,9 @@ func (x *Rows) putRow(position order.Position, key, value []byte) {
 func (x *Rows) putInput(s *Subtransaction) {
 	const envelopeBytes = 40
 	position, row := s.GetPosition(), inputRow{s.envelope, s.inputs[s.ownIndex]}
-	encoder := codec.NewEncoder(make([]byte, 0, envelopeBytes+len(row.input)))
+	encoder := codec.NewEncoder(appendRowKey(make([]byte, 0, rowKeyBytes+envelopeBytes+len(row.input)), rowInput, position))
 	serializeInputRow(encoder, &row)
-	x.putRow(position, buildRowKey(rowInput, position), encoder.GetBytes())
+	x.putRow(position, encoder.GetBytes()[:rowKeyBytes:rowKeyBytes], encoder.GetBytes()[rowKeyBytes:])
 }
 
 // PutSuspended stores the encoding of the proposal that is suspended at position. A nil value deletes it.

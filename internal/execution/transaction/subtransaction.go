@@ -45,7 +45,13 @@ type Subtransaction struct {
 	// The own verdict holds if all conditions take effect. deferredAnswers wait for this attempt to be certain (rule V6).
 	conditions      []*Subtransaction
 	deferredAnswers []answer
+
+	// These save most subtransactions two allocations.
+	inlineParticipants [inlineParticipantCount]Participant
+	inlineInputs       [inlineParticipantCount][]byte
 }
+
+const inlineParticipantCount = 3
 
 // orderedSubtransaction repeats the position, so that a search loads no Subtransaction.
 type orderedSubtransaction struct {
@@ -167,7 +173,9 @@ func (x *Exchange) FindSubtransaction(p Proposal, payload []byte) *Subtransactio
 // AddSubtransaction runs when p becomes pending. It returns false if position is not that of the envelope in payload.
 // The proposal then has no effect (rule X3). It replaces a pending subtransaction of the attempt, as after a snapshot.
 func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payload []byte, usesVerdicts bool) bool {
-	t, added := &x.table, &Subtransaction{envelope: DecodeEnvelope(payload), Proposal: p, usesVerdicts: usesVerdicts}
+	t, added := &x.table, &Subtransaction{Proposal: p, usesVerdicts: usesVerdicts}
+	added.envelope.Participants = added.inlineParticipants[:0]
+	added.envelope.decodePayload(payload)
 	if added.ownIndex = added.envelope.findParticipant(x.options.Partition); added.ownIndex < 0 || added.GetPosition() != position {
 		return false
 	}
@@ -175,7 +183,8 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 		x.DropSubtransaction(replaced)
 	}
 	index := sort.Search(len(t.ordered), func(index int) bool { return position.IsBefore(t.ordered[index].position) })
-	added.inputs, t.ordered = make([][]byte, len(added.envelope.Participants)), slices.Insert(t.ordered, index, orderedSubtransaction{position, added})
+	count := len(added.envelope.Participants)
+	added.inputs, t.ordered = slices.Grow(added.inlineInputs[:0], count)[:count], slices.Insert(t.ordered, index, orderedSubtransaction{position, added})
 	x.usesVerdicts = x.usesVerdicts || usesVerdicts
 	t.pending[added.envelope.Attempt] = added
 	for _, partner := range added.envelope.Participants {
