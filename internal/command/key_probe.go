@@ -13,15 +13,15 @@ type KeyProbe struct {
 	rows    []*rowkey.Lookup
 }
 
-// HasEmptyDryRun reports true only if DryRunWrite would return the zero DryRun for a write without long values.
+// HasEmptyDryRun reports true only if DryRunWrite would return the zero DryRun, apart from its Guard, for a write without long values.
 func (p *KeyProbe) HasEmptyDryRun(resolver RowResolver, now order.Timestamp, write *Operation) bool {
 	// An instruction that returns, rewrites or expires a value has a CostClass.
-	if write.CostClass != 0 || write.ReturnsValues || write.Participation != nil || len(write.Payload) > maxLookaheadBytes {
+	if write.CostClass != 0 || write.ReturnsValues || len(write.Payload) > maxLookaheadBytes {
 		return false
 	}
 	decoded := &p.program
 	defer decoded.clearProgram()
-	if decoded.decodeParts(write.Payload, false) != nil || len(decoded.watches) > 0 {
+	if decoded.decodeParts(write.Payload, false) != nil || len(decoded.watches) > 0 || decoded.isPiece && !decoded.header.usesVerdicts {
 		return false
 	}
 	decoded.locateRecords()

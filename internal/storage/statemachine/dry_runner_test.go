@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
@@ -92,5 +93,24 @@ func TestKeyProbeSkipsOnlyEmptyDryRuns(t *testing.T) {
 	}
 	if skippedCount < 100 || refundCount == 0 {
 		t.Errorf("%d dry runs were skipped and %d found refunds, expected at least 100 and 1", skippedCount, refundCount)
+	}
+}
+
+func TestSingleDryRunnerFindsTheGuardsOfACrowd(t *testing.T) {
+	d, _ := newHookedDriver(t, largeLimits)
+	d.requireReply("SET {e}unsold 0", "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	single, other, hold := d.NewSingleDryRunner(), compileLine(t, "INCR {e}other"), compileLines(t, "CHECK {e}unsold GE 1", "DECR {e}unsold")
+	countGuards := func(write command.Operation) (guardCount int) {
+		for range 3 * guardSampleInterval {
+			if single.DryRunWrite(d.position.Timestamp, &write).Guard != nil {
+				guardCount++
+			}
+		}
+		return guardCount
+	}
+	if otherCount, holdCount := countGuards(other), countGuards(hold); otherCount != 0 || holdCount != 2*guardSampleInterval+1 {
+		t.Errorf("the other writes have %d guards and the holds %d, expected none, and all from the first sample on", otherCount, holdCount)
 	}
 }
