@@ -89,7 +89,7 @@ func TestForecastTakesNoGuardForCertain(t *testing.T) {
 	d.runScript("SET {s}unsold 1")
 	payload, _ := command.AddTimeBounds(harnessClusterVersion, d.getInterval(), guard.Payload)
 	pending := []verdict.Pending{{Keys: guard.Keys, Payload: payload}}
-	testutil.RequireNoError(t, new(command.Forecaster).ForecastVerdicts(pending, func([][]byte) command.State { return d.state }))
+	testutil.RequireNoError(t, new(command.Forecaster).ForecastVerdicts(pending, false, func([][]byte) command.State { return d.state }))
 	if pending[0].HasAllKeys {
 		t.Error("HasAllKeys is set for a guard that has no effect, and so voids its successors")
 	}
