@@ -36,3 +36,17 @@ Always relaying from the nearest peer was rejected: it fails if that site has th
 | One, which is down | 108; 699 | 98; 65 |
 | One partition at this site and the nearest | 474; 840 | 105; 114 |
 | One at each of four sites | 393; 1,838 | 116; 183 |
+
+## Provisional verdicts
+
+Rule V9 made a producer wait for the reports of all other partitions, and only then forecast and send. So a write behind a cart waited for two messages after the slowest partition's decision.
+The producer now forecasts at its own decision, and the consumer checks the reports, which reach it as early. A provisional verdict is no input until then, so the reports, the log and the relays are unchanged.
+
+- With many partitions the consumer may lack a report that the producer has. So each report also says how far its sender has confirmed.
+- If no such report has left when the piece leads its queues, its result goes to that consumer too. So an outage of a third partition delays no more than before.
+
+| Simulator, one seed | Wait for order in ms, before; after |
+| --- | --- |
+| 3 x 5 nodes, half of the holds in carts, 8 ms inside a site; 14 without carts | 35; 30, with 18% more proposals in forecasts |
+| Two shows, 12,000 carts a second, 3 ms; and with 20% of stalls at all nodes | 9; 6, and 43; 36 |
+| The table above, slowest write: one late partner; one at each of four sites | 103; 92, and 116; 96 |

@@ -10,8 +10,9 @@ import (
 )
 
 // An early verdict lets a partner execute a transaction before its ancestors: the proposals that precede it through a chain of conflicts,
-// in any partition. A request that starts afterwards must not become one of them. So a verdict is published only once each partition that can
+// in any partition. A request that starts afterwards must not become one of them. So a partner uses the verdict only once each partition that can
 // have an ancestor has decided its order that far (rule V9). Replicas learn that from the reports that end their exchange messages.
+// Until then the verdict is provisional. Its producer or its consumer may find that first.
 
 // maxReportedCount bounds the subtransactions that one report, or one search for candidates, examines.
 const maxReportedCount = 2048
@@ -21,6 +22,8 @@ const maxReportedCount = 2048
 type report struct {
 	decided      order.Position
 	dependencies []dependency
+	// The ancestors of those subtransactions are decided too, through the timestamp fixed.
+	fixed order.Timestamp
 	// evaluated does not affect safety. Through it, the sender has published each verdict that a forecast determines.
 	evaluated order.Position
 }
@@ -34,6 +37,7 @@ type dependency struct {
 
 func serializeReport(c *codec.Coder, coded *report) {
 	order.SerializePosition(c, &coded.decided, 0)
+	codec.Signed(c, &coded.fixed, coded.decided.Timestamp)
 	order.SerializePosition(c, &coded.evaluated, coded.decided.Timestamp)
 	if count := codec.Length(c, len(coded.dependencies)); c.IsDecoding() {
 		coded.dependencies = make([]dependency, count)
@@ -68,6 +72,52 @@ func (x *Exchange) updateOwnReport() {
 			}
 		}
 	}
+	own.fixed = x.findFixedTimestamp()
+}
+
+// hasFixed reports whether the ancestors of the subtransaction at position are decided.
+func (r *report) hasFixed(position order.Position) bool {
+	return !r.decided.IsBefore(position) && position.Timestamp <= r.fixed
+}
+
+// provisionalAnswer waits for rule V9.
+type provisionalAnswer struct {
+	answer
+	subtransaction *Subtransaction
+	producerIndex  int
+}
+
+// deferProvisionalAnswer reports whether received is provisional. ConfirmVerdicts then passes it, or an earlier one of its producer, to applyAnswer.
+func (x *Exchange) deferProvisionalAnswer(s *Subtransaction, received *answer) bool {
+	index := s.envelope.findParticipant(received.producer)
+	if received.kind == answerProvisionalInput && index >= 0 && s.provisionalMask&getParticipantBit(index) == 0 {
+		s.provisionalMask |= getParticipantBit(index)
+		x.provisionalAnswers, x.hasNewReport = append(x.provisionalAnswers, provisionalAnswer{*received, s, index}), true
+	}
+	return received.kind == answerProvisionalInput
+}
+
+// ConfirmVerdicts applies the provisional verdicts whose ancestors are decided. It precedes the execution of each step.
+func (x *Exchange) ConfirmVerdicts() {
+	if len(x.provisionalAnswers) == 0 || !x.hasNewReport && x.host.GetDecidedPosition() == x.ownReport.decided {
+		return
+	}
+	x.updateOwnReport()
+	x.hasNewReport = false
+	x.provisionalAnswers = slices.DeleteFunc(x.provisionalAnswers, func(p provisionalAnswer) bool {
+		s := p.subtransaction
+		if s.Proposal == nil || s.isVoid || s.inputs[p.producerIndex] != nil {
+			return true
+		}
+		// The own report depends on the producer, since s lacks its input.
+		if !x.ownReport.hasFixed(s.GetPosition()) && !x.getReport(p.producer).hasFixed(s.envelope.getPosition(p.producerIndex)) {
+			return false
+		}
+		s.provisionalMask &^= getParticipantBit(p.producerIndex)
+		p.kind = answerConditionalInput
+		x.applyAnswer(&p.answer)
+		return true
+	})
 }
 
 func (r *report) addDependency(partner Participant, timestamp order.Timestamp) {

@@ -64,7 +64,7 @@ func (x *Exchange) answerFromSubtransaction(asked *query, s *Subtransaction) (is
 	case s.isVoid:
 		x.sendAnswer(asked, answer{kind: answerVoid})
 	case index >= 0 && len(s.inputs[index]) > int(asked.knownLength):
-		x.sendAnswer(asked, s.buildInputAnswer(index))
+		x.sendAnswer(asked, x.buildInputAnswer(s, index))
 	default:
 		return false
 	}

@@ -69,6 +69,9 @@ type Exchange struct {
 	// usesVerdicts is set by the first subtransaction that does, which shows that every node reads reports.
 	usesVerdicts bool
 	ownReport    report
+	// hasNewReport is set if a report or a provisional answer has arrived since the last ConfirmVerdicts.
+	provisionalAnswers []provisionalAnswer
+	hasNewReport       bool
 
 	// Apart from the partners' reports, none of these affects safety.
 	links       map[address]*link
@@ -94,6 +97,8 @@ type partner struct {
 	report     report
 	// evaluated is that of the last report of its replica at this site.
 	evaluated order.Position
+	// sentReport is the last own report to that replica, without its dependencies.
+	sentReport report
 
 	subscriptions [knowledge.MaxSites]subscription
 	// relayUntil is the latest of subscriptions. examinedAt is the last tick at which a subtransaction lacked an input of the partner.

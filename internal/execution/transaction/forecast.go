@@ -58,17 +58,12 @@ func (x *Exchange) ListForecastCandidates() iter.Seq[*Subtransaction] {
 		if len(ordered) == 0 || x.host.GetFrontier().IsBefore(ordered[0].position) {
 			return
 		}
-		decided, fixed, isReportCurrent := x.host.GetDecidedPosition(), order.MaxTimestamp, false
+		decided := x.host.GetDecidedPosition()
 		for _, s := range ordered {
-			isCandidate := s.Proposal != nil && s.usesVerdicts && !s.isVoid && s.GetOwnInput() == nil && !s.Proposal.LeadsAllQueues()
-			if isCandidate && !isReportCurrent && !decided.IsBefore(s.position) {
-				x.updateOwnReport()
-				decided, fixed, isReportCurrent = x.ownReport.decided, x.findFixedTimestamp(), true
-			}
-			if decided.IsBefore(s.position) || isCandidate && s.position.Timestamp > fixed {
+			if decided.IsBefore(s.position) {
 				return
 			}
-			if isCandidate {
+			if s.Proposal != nil && s.usesVerdicts && !s.isVoid && s.GetOwnInput() == nil && !s.Proposal.LeadsAllQueues() {
 				if f.isBlocked = !yield(s.Subtransaction); f.isBlocked {
 					return
 				}

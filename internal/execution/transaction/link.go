@@ -107,6 +107,7 @@ func (x *Exchange) SendMessages() {
 				encoder := codec.NewEncoder(l.message)
 				serializeItem(encoder, &item{kind: itemReport, report: x.ownReport}, x.options.SiteCount)
 				l.message = encoder.GetBytes()
+				x.getPartner(l.partition).sentReport = report{decided: x.ownReport.decided, fixed: x.ownReport.fixed}
 			}
 		}
 	}

@@ -61,6 +61,7 @@ const (
 	answerCollected
 	answerFloor
 	answerConditionalInput // a verdict that holds if its conditions take effect (rule V6)
+	answerProvisionalInput // a conditional one whose ancestors may be undecided (rule V9)
 	answerMajority         // the producer is late, but neither it nor a partner for which it waits lacks a majority
 	answerKindCount
 )
@@ -76,7 +77,11 @@ type answer struct {
 	source     knowledge.Site // of the sender; not coded
 }
 
-func (a *answer) hasInput() bool { return a.kind == answerInput || a.kind == answerConditionalInput }
+func (a *answer) hasInput() bool { return a.kind == answerInput || a.hasConditions() }
+
+func (a *answer) hasConditions() bool {
+	return a.kind == answerConditionalInput || a.kind == answerProvisionalInput
+}
 
 // item uses the fields of its kind.
 type item struct {
@@ -142,7 +147,7 @@ func serializeAnswer(c *codec.Coder, a *answer, siteCount int) {
 	if codec.Bytes(c, &a.input); a.kind == answerFloor {
 		order.SerializePosition(c, &a.floor, 0)
 	}
-	if a.kind == answerConditionalInput {
+	if a.hasConditions() {
 		if count := codec.Length(c, len(a.conditions)); c.IsDecoding() {
 			a.conditions = make([]AttemptID, count)
 		}

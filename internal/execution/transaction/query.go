@@ -81,7 +81,7 @@ func (x *Exchange) isInputOverdue(s *Subtransaction, now time.Duration) bool {
 // only a query finds that. If s first had to lead its queues, each such attempt would stop a hot key for two messages.
 func (x *Exchange) probeOmittedVerdicts(s *Subtransaction, now time.Duration) (queryCount uint64) {
 	for index, producer := range s.envelope.Participants {
-		if bit := uint64(1) << (index % 64); s.usesVerdicts && index != s.ownIndex && s.inputs[index] == nil && s.probedMask&bit == 0 &&
+		if bit := getParticipantBit(index); s.usesVerdicts && index != s.ownIndex && s.inputs[index] == nil && s.probedMask&bit == 0 &&
 			!x.getPartner(producer.Partition).evaluated.IsBefore(s.envelope.getPosition(index)) {
 			s.probedMask, queryCount = s.probedMask|bit, queryCount+1
 			x.sendToPartner(producer.Partition, x.buildQuery(s, index, now))

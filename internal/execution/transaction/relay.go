@@ -136,7 +136,7 @@ func (x *Exchange) receiveReport(partition slotmap.PartitionID, source knowledge
 		return
 	}
 	isNew := received.decided != p.report.decided
-	if p.report = received; isNew {
+	if p.report, x.hasNewReport = received, true; isNew {
 		for site := range x.selectSubscribers(p, x.host.GetMonotonic()).Without(source).All() {
 			x.relayReport(site, partition)
 		}

@@ -39,9 +39,13 @@ type Subtransaction struct {
 	peerQueryCount       int
 	// probedMask has a bit for each participant that probeOmittedVerdicts has asked, or whose verdict is deferred.
 	probedMask uint64
+	// provisionalMask has one for each whose verdict is in Exchange.provisionalAnswers.
+	provisionalMask uint64
 
 	usesVerdicts, isCertain, isApplied bool
 	wasCandidate, isForecast           bool // isForecast is set once a forecast has evaluated it.
+	// isEarly is set while the own input is the verdict of a forecast.
+	isEarly, wasProvisional bool
 	// The own verdict holds if all conditions take effect. deferredAnswers wait for this attempt to be certain (rule V6).
 	conditions      []*Subtransaction
 	deferredAnswers []answer
@@ -52,6 +56,9 @@ type Subtransaction struct {
 }
 
 const inlineParticipantCount = 3
+
+// getParticipantBit can be equal for two participants, which only delays an answer until its next query.
+func getParticipantBit(index int) uint64 { return 1 << (index % 64) }
 
 // orderedSubtransaction repeats the position, so that a search loads no Subtransaction.
 type orderedSubtransaction struct {
@@ -193,7 +200,7 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 		}
 	}
 	for _, early := range t.earlyAnswers.takeValue(added.envelope.Attempt) {
-		if !x.deferAnswer(&early) && added.recordAnswer(&early) {
+		if !x.deferAnswer(added, &early) && added.recordAnswer(&early) {
 			x.relayNewAnswer(added, &early)
 		}
 	}
@@ -204,7 +211,7 @@ func (x *Exchange) AddSubtransaction(p Proposal, position order.Position, payloa
 func (x *Exchange) applyAnswer(received *answer) {
 	t := &x.table
 	if s := t.pending[received.attempt]; s != nil {
-		if !x.deferAnswer(received) {
+		if !x.deferAnswer(s, received) {
 			if s.recordAnswer(received) {
 				x.relayNewAnswer(s, received)
 				x.schedule.recordChange(s.GetPosition())
@@ -212,7 +219,7 @@ func (x *Exchange) applyAnswer(received *answer) {
 			x.updateCertainty(s)
 			x.host.ResumeSubtransaction(s)
 		} else if index := s.envelope.findParticipant(received.producer); index >= 0 {
-			s.probedMask |= 1 << (index % 64)
+			s.probedMask |= getParticipantBit(index)
 		}
 	} else if t.finished.findValue(received.attempt) == nil {
 		t.earlyAnswers.putValue(received.attempt, append(t.earlyAnswers.takeValue(received.attempt), *received), len(received.input), x.options.CacheBytes)
@@ -223,7 +230,7 @@ func (x *Exchange) applyAnswer(received *answer) {
 func (x *Exchange) RecordExecution(s *Subtransaction, usedInputs [][]byte, ownInput []byte) {
 	s.hasNewInput = &s.inputs[0] != &usedInputs[0]
 	published, wasConditional := s.GetOwnInput(), s.hasOpenConditions()
-	if s.conditions = nil; len(ownInput) <= len(published) { // Rule 8 has allowed the execution.
+	if s.conditions, s.isEarly = nil, false; len(ownInput) <= len(published) { // Rule 8 has allowed the execution.
 		return
 	}
 	if !bytes.HasPrefix(ownInput, published) {

@@ -70,8 +70,8 @@ func (x *Exchange) PublishVerdict(s *Subtransaction, encoded []byte, conditions 
 		}
 	}
 	s.setInput(s.ownIndex, encoded)
-	s.publishedAt = x.host.GetMonotonic()
-	x.publishAnswer(s, s.buildInputAnswer(s.ownIndex))
+	s.publishedAt, s.isEarly = x.host.GetMonotonic(), true
+	x.publishAnswer(s, x.buildInputAnswer(s, s.ownIndex))
 	x.updateCertainty(s)
 	return true
 }
@@ -82,21 +82,25 @@ func (s *Subtransaction) hasOpenConditions() bool {
 }
 
 // buildInputAnswer has no conditions for a partner's input, which s records only once they hold.
-func (s *Subtransaction) buildInputAnswer(index int) answer {
+func (x *Exchange) buildInputAnswer(s *Subtransaction, index int) answer {
 	built := answer{kind: answerInput, input: s.inputs[index]}
 	for _, condition := range s.conditions {
 		if index == s.ownIndex && !condition.isCertain {
 			built.kind, built.conditions = answerConditionalInput, append(built.conditions, condition.envelope.Attempt)
 		}
 	}
+	if index == s.ownIndex && s.isEarly && !x.ownReport.hasFixed(s.GetPosition()) {
+		built.kind, s.wasProvisional = answerProvisionalInput, true
+	}
 	return built
 }
 
-// publishResult follows the early verdict of s. It sends the result to the partners that may be the assembler.
+// publishResult follows the early verdict of s. It sends the result to the partners that may be the assembler, or that no report has confirmed it to.
 func (x *Exchange) publishResult(s *Subtransaction) {
 	own := s.GetOwnInput()
 	for index, consumer := range s.envelope.Participants {
-		if !verdict.IsAssemblerInput(own) && (s.inputs[index] == nil || verdict.IsAssemblerInput(s.inputs[index])) {
+		if !verdict.IsAssemblerInput(own) && (s.inputs[index] == nil || verdict.IsAssemblerInput(s.inputs[index])) ||
+			s.wasProvisional && index != s.ownIndex && !x.getPartner(consumer.Partition).sentReport.hasFixed(s.GetPosition()) {
 			x.sendOwnAnswer(s, consumer, answer{kind: answerInput, input: own})
 		}
 	}
@@ -104,7 +108,10 @@ func (x *Exchange) publishResult(s *Subtransaction) {
 
 // deferAnswer reports whether received has a condition that is not known to hold. applyAnswer then gets it again once that does.
 // If this replica lacks that attempt, the answer is dropped, and a query repeats it.
-func (x *Exchange) deferAnswer(received *answer) bool {
+func (x *Exchange) deferAnswer(s *Subtransaction, received *answer) bool {
+	if x.deferProvisionalAnswer(s, received) {
+		return true
+	}
 	for _, attempt := range received.conditions {
 		if condition := x.table.pending[attempt]; condition == nil {
 			if finished := x.table.finished.findValue(attempt); finished == nil || !finished.isCertain {

@@ -108,15 +108,17 @@ func TestRuleV7AppliedPieceSurvivesSuspensionAndRestart(t *testing.T) {
 		p.submitCart(0, 0, 0, 0, 1)
 		p.runFor(500 * time.Microsecond)
 	}
-	hasSentVerdicts := func() bool { return p.partner.GetCounts()["EarlyVerdicts"] > 4 }
-	testutil.RequireNoError(t, p.own.RunUntil("verdicts without results are in transit", time.Second, hasSentVerdicts))
+	p.runFor(30 * time.Millisecond) // The pieces are issued.
+	p.own.dropsPartnerMessages = true
+	hasAppliedPieces := func() bool { return p.own.GetCounts()["DeferredReplies"] > 4 }
+	testutil.RequireNoError(t, p.own.RunUntil("pieces are applied without results", time.Second, hasAppliedPieces))
 	p.SiteLink.IsCut = true
 	for _, n := range p.partner.nodes {
 		n.Crash(false)
 	}
 	p.runFor(4 * time.Second)
 	restartAllNodes(p.own)
-	p.SiteLink.IsCut = false
+	p.SiteLink.IsCut, p.own.dropsPartnerMessages = false, false
 	for _, n := range p.partner.nodes {
 		n.Start()
 	}
