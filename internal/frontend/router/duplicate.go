@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -12,6 +13,9 @@ import (
 // A lost write that has a token is sent again at once, as its client would do after the deadline. Whichever copy executes first
 // records the reply that both get (rule 7). The duplicate has a session of its own, and so no order. It is therefore sent only if
 // no other operation of the client's session on its keys is in doubt, and those keys stay blocked until the reply.
+
+// duplicateInterval exceeds the time that most duplicates take through another site.
+const duplicateInterval = 500 * time.Millisecond
 
 // getClientTask returns the task of the transaction if r is a piece.
 func (r *request) getClientTask() *task {
@@ -58,6 +62,18 @@ func (c *core) sendDuplicates() {
 		if t := lost.transaction; t == nil {
 			c.sendDuplicate(lost, &lost.task)
 		} else if pieceCounts[t]++; pieceCounts[t] == len(t.pieces) {
+			c.sendDuplicate(lost, &t.task)
+		}
+	}
+}
+
+// repeatEffectiveTransactions runs at each tick. It sends a duplicate of each transaction that has taken effect, and whose assembler is lost.
+// That can only read the token's record, and so needs no order. It is repeated, since the failure may have backlogged its keys.
+func (c *core) repeatEffectiveTransactions() {
+	for index := range c.lostWrites {
+		lost := &c.lostWrites[index]
+		if t := lost.transaction; t != nil && t.hasTakenEffect && t.isRepeatable() && c.now >= t.duplicateAt {
+			t.duplicateAt = c.now + duplicateInterval
 			c.sendDuplicate(lost, &t.task)
 		}
 	}

@@ -170,6 +170,7 @@ func (c *core) runTick() {
 		l.clockOffset += maxDriftPerTick
 	}
 	c.answerLostWrites()
+	c.repeatEffectiveTransactions()
 	c.expirePartitionRequests()
 	c.updateKeyCounts()
 	c.updateAdvertisements()

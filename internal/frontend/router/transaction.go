@@ -35,6 +35,10 @@ type transaction struct {
 	successors []*transaction
 	// isRestarted is set, with isAnswered, once the task has gone to a hold without its lost pieces.
 	isRestarted bool
+	// hasTakenEffect is set by a piece that has executed without the reply, which the assembler has (rule V7).
+	hasTakenEffect bool
+	// duplicateAt is the earliest time of the next duplicate that reads that reply.
+	duplicateAt time.Duration
 }
 
 // routeMultiSlotTask starts t as one request if one partition owns its slots, and otherwise as a transaction.
@@ -94,7 +98,7 @@ func (c *core) receivePieceReply(t *transaction, reply operation.Reply) {
 		c.sendReply(t.requester, *t.deferredReply)
 	}
 	if reply.Outcome == replica.OutcomeExecuted && len(reply.Data) == 0 { // The assembler has the result (rule V7).
-		reply = operation.ReplyUnknown
+		reply, t.hasTakenEffect = operation.ReplyUnknown, true
 	}
 	if t.isAnswered || reply.Outcome == replica.OutcomeUnknown && t.pendingCount > 0 {
 		return

@@ -52,3 +52,33 @@ func TestForwardedWriteWithATokenIsSettledSoonAfterItsSiteFails(t *testing.T) {
 		}
 	})
 }
+
+// The token is in partition 0, whose node at site 0 fails. The carts contend, so partition 1 executes them without the results for their replies.
+func TestCartWithATokenGetsItsReplyAfterItsAssemblerFails(t *testing.T) {
+	const cartCount, interval = 400, 500 * time.Microsecond
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		p.setDelayInsideSites(2 * time.Millisecond)
+		time.Sleep(settlingDuration)
+		client := p.newNodeClient(p.Sites[0][1], cartCount)
+		defer func() { _ = client.Close() }()
+		var senders sync.WaitGroup
+		counts := make([]int64, cartCount)
+		for index := range cartCount {
+			if time.Sleep(interval); index == cartCount-1 {
+				p.Sites[0][0].Kill()
+			}
+			senders.Go(func() {
+				reply, err := client.Do(t.Context(), "FCALL", "onetrip_exec", 2, "{b}sold", "{a}sold", 3, "TOKEN", 1, index, 2, "INCR", 1, 2, "INCR", 2).Slice()
+				if err != nil || reply[1] != reply[2] {
+					t.Errorf("cart %d got %v and the error %v; expected two equal counts", index, reply, err)
+					return
+				}
+				counts[index] = reply[1].(int64)
+			})
+		}
+		senders.Wait()
+		if slices.Sort(counts); counts[cartCount-1] != cartCount || len(slices.Compact(counts)) != cartCount {
+			t.Errorf("the carts have the counts %v; expected each from 1 to %d", counts, cartCount)
+		}
+	})
+}
