@@ -38,8 +38,8 @@ The gains are the rows of the profile, since each is below the difference betwee
 | X25 uses a direct-mapped table without deletions. A collision only makes a reply wait for the next sync | d83424db | From 10% of the difference to 1 or 2% |
 | No search for a key's backlog while the stable position is recent | 32cfcd95 | From 3% to under 1% |
 | A proposal has only its participant's instructions, and the assembler's the digest of the whole program | 449035fc | With stalls, the executor's decoding fell from 606 samples to 209. The router encodes the parts, for 200 samples, so three sites gain half of that, and seven by estimate four fifths |
-| A dozen fewer allocations for each piece; the router groups the keys without a map | | Not measured by itself |
-| The origin probes the keys of a separable piece instead of a dry run | | Not measured by itself |
+| A dozen fewer allocations for each piece; the router groups the keys without a map | 2dc9d1a0 | Not measured by itself |
+| The origin probes the keys of a separable piece instead of a dry run | 2aa6b6ba | Not measured by itself |
 
 The router sends each participant its own program and the whole one, because only the replicas' offers show whether the attempt exchanges rows. The origin then cuts the whole one off.
 It keeps both in a payload above 16 KiB, whose proposal refers to a transfer that has already started.
@@ -94,6 +94,13 @@ It may still pay on machines whose packets pass through a tunnel.
 | Executing and decoding pieces | 8 |
 | Finishing pieces, and the other work of building and ending batches | 13 |
 | The origin: forwarding, dry runs and assignment | 9 |
+
+On the 35 machines, after the first three changes, a write took 50 µs with carts and 38 without. Sending and receiving exchange messages took 2.9% of a node, executing pieces 2.1%, receiving forwarded ones 1.9%, and the forecasts' tasks 1.4%.
+
+## Tests that changed
+
+`TestRuleX25OnlyProposalsBehindAnUnsyncedSubtransactionRequireItsInput` no longer checks that the deleted map is empty after a sync, since the table has a fixed size. It checks collisions instead, with a new mutation.
+The harness of package `command` executes each piece as `TrimPiece` leaves it.
 
 ## What remains
 

@@ -46,7 +46,7 @@ So exchange messages end with a report of the decided position and the missing p
 A random test compares it with serial execution: 20,000 seeds passed, and 63% of the verdicts behind a queue were determined in the first 150.
 
 **Pieces keep the whole program.** Each decodes only its own instructions into an executable program, which the lookahead, the dry run, the forecast and the execution all use. The token's fingerprint and the return to rows need the whole one.
-This saves no wide-area bytes.
+This saves no wide-area bytes. [A later change](cart-cpu.md) omits the whole program.
 
 **Verdicts that cannot decide void the attempt.** Continuing with rows in the same attempt looked cheaper. But a partner's tombstone could then expire any key of a pending cart, so no forecast could bound its refunds.
 A first rule compared tombstones with the lowest lower end. By estimate that would void 4% of the carts on contended seats, so V8 compares them with deadlines.
@@ -74,8 +74,8 @@ A first rule compared tombstones with the lowest lower end. By estimate that wou
 | Gap | What stands in the way | Next step |
 | --- | --- | --- |
 | 30,000 carts a second on two shows | At 11,000 a second a piece spends about 210 ms in the phase `order`, and is evaluated 2.6 times. The window of its key then admits no more. The nodes use 12 to 14 cores. The simulator reaches 30,000, so the cause is probably the duration of an exchange: a long forecast, and a poll of up to 5 ms, for each undetermined verdict. That is not confirmed | Count undetermined verdicts and time forecasts on real processes. Refine only up to the last undetermined candidate, from cached effects. Make all participants refuse the same carts |
-| The peak with a tenth of carts, and a cart's cost of under four writes | Not measured. Each participant still decodes the whole program several times, and has an offer, an input row and a log entry | Profile `booking.json` with all holds in carts. Send the other participants only their own instructions, with the whole program in the retry |
+| The peak with a tenth of carts, and a cart's cost of under four writes | See [the CPU of a cart](cart-cpu.md) | |
 | Writes behind a cart wait for its slowest partner | They need the cart's outcome. A stalled partner also stops early verdicts (V9) | Measure on shared machines how often `findFixedTimestamp` is the limit |
 | Absolute deadlines, `PEXPIRE GT`, reads, scripts and users with key patterns exchange rows | Their verdicts depend on the merged time, or on all keys | Start with `GET`, whose result needs a size limit |
 | A separable cart can get `-UNKNOWN` if the assembler's node fails | Under contention only the assembler gets the results | Send the results to all participants at the client's site |
-| Sold-out holds cost as much as granted ones | Not started | Propose only the guards and the token after a failed dry run |
+| Sold-out holds cost as much as granted ones | See [guards](guards.md) | |
