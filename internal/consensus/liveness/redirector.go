@@ -72,6 +72,9 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 	r.updateTime = now
 	r.meanDelay += (view.Self.getDelay() - r.meanDelay) / (smoothingDuration / max(elapsed, 1))
 	routes, backlogDelay := view.compareRoutes(), view.Self.BacklogDelay
+	if wasRedirecting { // Some routers still use the replica, and must notice in time that it falls behind.
+		r.meanDelay = max(r.meanDelay, backlogDelay)
+	}
 	isBacklogGrowing := backlogDelay > max(maxBacklogDelay, r.peakBacklogDelay)
 	if isBacklogGrowing || backlogDelay < maxBacklogDelay {
 		r.peakBacklogDelay = backlogDelay

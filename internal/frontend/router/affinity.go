@@ -16,7 +16,7 @@ const (
 	// affinityDuration is how long a session stays after the last transaction that this site did not serve.
 	affinityDuration = operation.RequestTimeout
 	// maxFollowedDelay is the delay of a redirecting replica from which a drain is cheaper than using it.
-	maxFollowedDelay = time.Second
+	maxFollowedDelay = 600 * time.Millisecond
 )
 
 // affinity is the site of a session's transactions, while its own site does not serve all of them.

@@ -47,6 +47,9 @@ type core struct {
 	slotRouting
 	dirtyLinks []*link
 
+	// drainTime is when a flow last waited for a slow route. A request that was waiting then may be too late because of load.
+	drainTime time.Duration
+
 	throttles map[placement.PartitionID]*throttle
 
 	// keyCounts has the last known count of each partition, and localKeyCounts those of the last tick on this node.

@@ -120,6 +120,9 @@ func (c *core) advanceFlow(f *flow) {
 	if f.returnedCount > 0 && f.outstandingCount == 0 {
 		c.requeueRequests(f, 0)
 	}
+	if f.returnedCount > 0 {
+		c.recordDrain(f)
+	}
 	if f.firstWaiting != nil && f.firstWaiting.transaction == nil && f.returnedCount == 0 {
 		if selected := c.selectRoute(f); f.canUseRoute(selected) {
 			f.route = selected
@@ -144,6 +147,7 @@ func (c *core) advanceFlow(f *flow) {
 			}
 		} else {
 			f.awaitedLink = nil
+			c.recordDrain(f)
 		}
 	}
 	if f.firstWaiting != nil && f.firstWaiting.transaction != nil {

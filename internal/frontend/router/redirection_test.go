@@ -156,3 +156,19 @@ func TestRedirectionIsAdvertisedToAllSites(t *testing.T) {
 		}
 	}
 }
+
+// Partition 0 of this site is down. Its write waits at the nearest site, whose replica then falls behind.
+func TestWriteBehindASlowRouteGetsNoQuorumOnlyWithoutAMajority(t *testing.T) {
+	for states, expected := range map[[2]string]operation.Reply{{"bss", "sss"}: operation.ReplyOverloaded, {"-ss", "-ss"}: operation.ReplyNoQuorum} {
+		s := newSitesScript(t, [3]string{"-ss", "sss", "sss"})
+		s.now = startupGrace
+		s.submitLines("SET b 1")
+		for index, l := range s.remoteLinks {
+			l.advertisement = newRemoteLink(l.site, l.roundTrip, states[index]).advertisement
+		}
+		for s.submitLines("SET b 2"); s.now < startupGrace+operation.RequestTimeout-tickInterval; s.now += tickInterval {
+			s.expireRequests(s.flows[flowKey{operation.Session{Number: 1}, 0}])
+		}
+		s.expectReply("SET b 2", string(expected.Data))
+	}
+}

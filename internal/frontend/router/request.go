@@ -111,7 +111,8 @@ func (c *core) getRouteRefusal(r *request) operation.Reply {
 // getNoRouteRefusal returns the reply to a request that no replica has started, and that no replica has refused for its load.
 func (c *core) getNoRouteRefusal(r *request) operation.Reply {
 	if r.state != stateOutstanding && c.isDelayedByPartner(r) && c.isTooLateToStart(&r.task) ||
-		c.getOwnSiteRoute(r.flow.key.partition).isRedirecting(r.flow.key.partition) { // That replica has a majority.
+		c.getOwnSiteRoute(r.flow.key.partition).isRedirecting(r.flow.key.partition) || // That replica has a majority.
+		r.submitTime < c.drainTime && c.canRunAtSomeSite(r) {
 		return c.refuseForLoad(flowcontrol.CauseStall)
 	}
 	return operation.ReplyNoQuorum

@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/operation"
@@ -38,6 +39,24 @@ func (c *core) isServedAtOwnSite(r *request) bool {
 		return !slices.ContainsFunc(r.operation.Participation.Partitions, c.isUnservedHere)
 	}
 	return !c.isUnservedHere(r.flow.key.partition)
+}
+
+// recordDrain notes that f may be waiting for the replies of a loaded replica. Through transactions, any flow can wait for that one.
+func (c *core) recordDrain(f *flow) {
+	if f.outstandingCount > 0 && f.route.canRun(f.key.partition) && f.route.getDelay(f.key.partition) > 0 {
+		c.drainTime = c.now
+	}
+}
+
+// canRunAtSomeSite reports whether the partition of r, and each participant if r is a piece, has a replica with a majority.
+func (c *core) canRunAtSomeSite(r *request) bool {
+	lacksReplica := func(partition placement.PartitionID) bool {
+		return !c.getOwnSiteRoute(partition).canRun(partition) && !c.hasFallbackRoute(partition)
+	}
+	if r.transaction != nil {
+		return !slices.ContainsFunc(r.operation.Participation.Partitions, lacksReplica)
+	}
+	return !lacksReplica(r.flow.key.partition)
 }
 
 // unblockStaleReads refuses the returned requests ahead of a stale read that is about to expire, since that needs no serving replica.

@@ -198,6 +198,9 @@ func (c *core) dispatchTransaction(t *transaction) {
 	case c.isTooLateToStart(&t.task), !hasSite && c.now-t.submitTime >= noRouteTimeout && t.dispatchCount == 0:
 		c.refuseUnroutedPieces(t)
 	case !hasSite, slices.ContainsFunc(t.pieces, func(r *request) bool { return !r.flow.canUseRoute(c.getPieceRoute(r, remote)) }):
+		for _, r := range t.pieces {
+			c.recordDrain(r.flow)
+		}
 	case remote != nil && c.waitForBudget(t, remote):
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return !canUseLink(remote, r.flow, &r.operation) }):
 		c.refusePieces(t, c.refuseForLoad(flowcontrol.CauseLinkBacklog))
