@@ -5,8 +5,14 @@ const transactionSeeds = "testing/sim.TestTransactionSeeds"
 // exchangeMutations break the rules of docs/transaction-safety.md that package replica applies.
 var exchangeMutations = []mutation{
 	{"rule X1: an offer precedes the end of an earlier epoch", "makeOffers",
-		" && !r.positions.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp})", "",
+		" && r.isAboveEarlierEpochs(e)", "",
 		"testing/sim.TestRuleX1EpochChangesOrderNoTransactionsOppositely"},
+	{"rule X1: an offer precedes the decision of an earlier epoch", "isAboveEarlierEpochs",
+		" || !r.isEpochDecided(earlier)", "",
+		"testing/sim.TestRuleX1EpochChangesOrderNoTransactionsOppositely"},
+	{"rule X1: an offer is below a pending proposal of an earlier epoch", "isAboveEarlierEpochs",
+		"s.countThrough(horizon) < s.getCount()", "s.countThrough(horizon) > s.getCount()",
+		"testing/sim.TestRuleX1OfferFollowsADecidedEpochOnlyAboveItsProposals"},
 	{"rule X2: a participant ignores its partners' times", "scheduleIfAgreed",
 		"derived.Timestamp += lowBits", "derived.Timestamp += lowBits + order.Timestamp(t.exchange.options.Partition)<<20",
 		transactionSeeds},

@@ -56,12 +56,33 @@ func (r *Replica) makeOffers() {
 		return
 	}
 	e := r.epochs.getIssuing()
-	canOffer := r.canAssign(e) && !r.positions.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) // Rule X1.
+	canOffer := r.canAssign(e) && r.isAboveEarlierEpochs(e) // Rule X1.
 	r.transactions.negotiator.VisitUnoffered(func(n *transaction.Negotiation) {
 		if canOffer {
 			r.makeOffer(getNegotiatedRequest(n), e)
 		}
 	})
+}
+
+// isAboveEarlierEpochs reports whether each proposal of an epoch before e is stable, or has a lower timestamp than this site can offer in e.
+// A replica with a backlog of execution so offers a round trip after a switch, like the others.
+func (r *Replica) isAboveEarlierEpochs(e *epoch) bool {
+	if !r.positions.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
+		return true
+	}
+	horizon := min(e.getStream(r.site, mainLane).horizon, e.getStream(r.site, retryLane).horizon)
+	for number := r.positions.stable.Epoch; number < e.number; number++ {
+		earlier := r.epochs.getEpoch(number)
+		if earlier == nil || !r.isEpochDecided(earlier) {
+			return false
+		}
+		for index := range earlier.streams {
+			if s := &earlier.streams[index]; s.countThrough(horizon) < s.getCount() {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // makeOffer does nothing while the piece q is unlikely to be issued.
