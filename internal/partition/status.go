@@ -47,6 +47,7 @@ func (p *Partition) publishServing() {
 	}
 	p.isServing.Store(canServe && !isRedirecting)
 	p.replica.SetReturningRequests(!canServe)
+	p.replica.SetRefusing(p.admission.IsSheddingAllSlots())
 }
 
 // publishCoordination makes a new coordinator sweep at once, since refunds became overdue while its predecessor was replaced.

@@ -22,7 +22,7 @@ const (
 	holdBackoff, recurrenceWindow    = 4, 10 * time.Second
 	// congestedHoldDuration applies while most peers limit their own clients, and so need the replica's capacity.
 	congestedHoldDuration = time.Second
-	// smoothingDuration is the time constant of GetMeanDelay.
+	// smoothingDuration is the time constant of the mean delays.
 	smoothingDuration = time.Second
 
 	// MaxCloseLead exceeds the stalls with which a replica keeps its vote.
@@ -40,7 +40,8 @@ type Redirector struct {
 	updateTime, startTime, endTime time.Duration
 	// backlogDuration is how long the backlog delay has exceeded its threshold, and slowTime when the replica was last slow.
 	backlogDuration, slowTime time.Duration
-	meanDelay                 time.Duration
+	// meanExcess is that of the backlog delay over peerFactor times the peers'.
+	meanDelay, meanExcess time.Duration
 	// peakBacklogDelay is the highest since the backlog delay was last below maxBacklogDelay.
 	peakBacklogDelay time.Duration
 	holdDuration     time.Duration
@@ -70,11 +71,8 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 	}
 	elapsed, wasRedirecting := min(now-r.updateTime, maxSampleDuration), r.IsRedirecting()
 	r.updateTime = now
-	r.meanDelay += (view.Self.getDelay() - r.meanDelay) / (smoothingDuration / max(elapsed, 1))
-	routes, backlogDelay := view.compareRoutes(), view.Self.BacklogDelay
-	if wasRedirecting { // Some routers still use the replica, and must notice in time that it falls behind.
-		r.meanDelay = max(r.meanDelay, backlogDelay)
-	}
+	routes := view.compareRoutes()
+	backlogDelay := r.measureBacklogDelay(elapsed, view, &routes, wasRedirecting)
 	isBacklogGrowing := backlogDelay > max(maxBacklogDelay, r.peakBacklogDelay)
 	if isBacklogGrowing || backlogDelay < maxBacklogDelay {
 		r.peakBacklogDelay = backlogDelay
@@ -105,6 +103,20 @@ func (r *Redirector) Update(now time.Duration, view *View) {
 			r.startRedirection(now, view.IsVoter)
 		}
 	}
+}
+
+// measureBacklogDelay updates the means. Flow control keeps the backlog of a slow replica short by refusing its clients, which
+// therefore counts as a long one while the peers have capacity.
+func (r *Redirector) measureBacklogDelay(elapsed time.Duration, view *View, routes *routeComparison, wasRedirecting bool) time.Duration {
+	divisor, backlogDelay := smoothingDuration/max(elapsed, 1), view.Self.BacklogDelay
+	r.meanDelay += (view.Self.getDelay() - r.meanDelay) / divisor
+	r.meanExcess += (backlogDelay - peerFactor*routes.peerBacklogDelay - r.meanExcess) / divisor
+	if wasRedirecting { // Some routers still use the replica, and must notice in time that it falls behind.
+		r.meanDelay = max(r.meanDelay, backlogDelay)
+	} else if view.IsRefusing && !routes.isCongested && r.meanExcess > minHopDelay {
+		return max(backlogDelay, congestedHopDelay)
+	}
+	return backlogDelay
 }
 
 // updateEndTime restarts the hold while the replica is slow. A burst only postpones the end until it is over.

@@ -12,10 +12,10 @@ const millisecond, flushInterval, roundTrip = time.Millisecond, 5 * time.Millise
 
 // partition has a Redirector for each site. Each sees the others' decisions of the previous flush.
 type partition struct {
-	now         time.Duration
-	voters      []Voter
-	redirectors []Redirector
-	failed      knowledge.SiteSet
+	now              time.Duration
+	voters           []Voter
+	redirectors      []Redirector
+	failed, refusing knowledge.SiteSet
 }
 
 func newPartition(siteCount int) *partition {
@@ -30,7 +30,7 @@ func newPartition(siteCount int) *partition {
 func (p *partition) runFor(duration time.Duration) (redirecting knowledge.SiteSet) {
 	for end := p.now + duration; p.now < end; p.now += flushInterval {
 		for index, self := range p.voters {
-			view := View{Self: self, SiteCount: len(p.voters), IsAwaited: true, IsVoter: true}
+			view := View{Self: self, SiteCount: len(p.voters), IsAwaited: true, IsVoter: true, IsRefusing: p.refusing.Has(self.Site)}
 			for _, peer := range p.voters {
 				if peer.Site != self.Site && !p.failed.Has(peer.Site) {
 					view.Peers = append(view.Peers, peer)
@@ -114,6 +114,34 @@ func TestBurstsNeitherStartNorProlongARedirection(t *testing.T) {
 	}
 	if runBursts(1); runBursts(1) == 0 || runBursts(10) != 0 {
 		t.Error("the redirection has not ended after its hold; expected that bursts do not restart it")
+	}
+}
+
+// Its window empties the backlog every second, so each backlog is a burst.
+func TestSlowReplicaRedirectsInsteadOfRefusingUnlessItsPeersAreCongested(t *testing.T) {
+	for _, test := range []struct {
+		peakDelay                                         time.Duration
+		isRefusing, arePeersCongested, expectsRedirection bool
+	}{
+		{300 * millisecond, true, false, true},
+		{300 * millisecond, false, false, false},
+		{300 * millisecond, true, true, false},
+		{50 * millisecond, true, false, false},
+	} {
+		p, hasRedirected := newPartition(7), false
+		for index := range p.voters[1:] {
+			p.voters[1+index].IsCongested = test.arePeersCongested
+		}
+		if test.isRefusing {
+			p.refusing = knowledge.NewSiteSet(0)
+		}
+		for index := range 8 {
+			p.voters[0].BacklogDelay = test.peakDelay * time.Duration(1-index%2)
+			hasRedirected = p.runFor(500*millisecond) != 0 || hasRedirected
+		}
+		if hasRedirected != test.expectsRedirection {
+			t.Errorf("%+v: hasRedirected is %t", test, hasRedirected)
+		}
 	}
 }
 

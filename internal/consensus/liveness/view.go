@@ -54,6 +54,8 @@ type View struct {
 	SiteCount int
 	// IsAwaited is set if the writes of the peers wait for this replica's closes.
 	IsAwaited, IsVoter bool
+	// IsRefusing is set while the replica refuses commands for its load, other than those of hot slots.
+	IsRefusing bool
 }
 
 // routeComparison is the zero value if no peer serves.
@@ -61,8 +63,10 @@ type routeComparison struct {
 	// stallDelay is the latency that this replica's stalls add to a write. It includes the waits of the peers' writes, as if each site had as many.
 	stallDelay time.Duration
 	// remoteDelay is the latency that the cheapest serving peer would add.
-	remoteDelay    time.Duration
-	hasDestination bool
+	remoteDelay time.Duration
+	// peerBacklogDelay is the median of the serving peers.
+	peerBacklogDelay time.Duration
+	hasDestination   bool
 	// isCongested is set if most serving peers limit their own clients.
 	isCongested bool
 }
@@ -86,13 +90,14 @@ func (v *View) compareRoutes() routeComparison {
 		routes.isCongested, routes.stallDelay = false, time.Duration(v.countStalls())*max(v.Self.MeanStall-peerFactor*stalls[len(stalls)/2], 0)
 	}
 	slices.Sort(backlogs)
+	routes.peerBacklogDelay = backlogs[len(backlogs)/2]
 	for index := range v.Peers {
 		peer, lowestHopDelay := &v.Peers[index], minHopDelay
 		if routes.isCongested || peer.IsCongested {
 			lowestHopDelay = congestedHopDelay
 		}
 		if !peer.IsRedirecting {
-			backlogDelay := max(peer.BacklogDelay, backlogs[len(backlogs)/2]) // The lowest of several varying backlogs does not last.
+			backlogDelay := max(peer.BacklogDelay, routes.peerBacklogDelay) // The lowest of several varying backlogs does not last.
 			routes.remoteDelay = min(routes.remoteDelay, max(peer.RoundTrip, lowestHopDelay)+peerFactor*backlogDelay+ownStallCount*peer.MeanStall)
 		}
 	}

@@ -14,12 +14,16 @@ import (
 type redirection struct {
 	liveness.Redirector
 	peerStorage [knowledge.MaxSites]liveness.Voter
+	isRefusing  bool
 	// slowUntil is flapWindow after each site last redirected its clients.
 	slowUntil [knowledge.MaxSites]time.Duration
 }
 
 // IsRedirecting reports whether new requests are faster through another site, although this replica can run them.
 func (r *Replica) IsRedirecting() bool { return r.redirection.IsRedirecting() }
+
+// SetRefusing states whether the driver refuses commands for this replica's load, other than those of hot slots.
+func (r *Replica) SetRefusing(isRefusing bool) { r.redirection.isRefusing = isRefusing }
 
 // updateRedirection runs at the end of each flush.
 func (r *Replica) updateRedirection() {
@@ -29,11 +33,12 @@ func (r *Replica) updateRedirection() {
 	}
 	d, s, own := &r.redirection, &latest.configuration.Scheme, &r.peers[r.site].header
 	view := liveness.View{
-		Self:      liveness.Voter{Site: r.site, BacklogDelay: own.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean, IsCongested: own.isBusy},
-		Peers:     d.peerStorage[:0],
-		SiteCount: r.siteCount,
-		IsVoter:   r.isVoter(latest),
-		IsAwaited: r.isVoter(latest) && s.Roles[r.site].Origin == r.site && !s.EarlyVotes,
+		Self:       liveness.Voter{Site: r.site, BacklogDelay: own.backlogDelay, MeanStall: r.stallMeter.GetStalls().Mean, IsCongested: own.isBusy},
+		Peers:      d.peerStorage[:0],
+		SiteCount:  r.siteCount,
+		IsRefusing: d.isRefusing,
+		IsVoter:    r.isVoter(latest),
+		IsAwaited:  r.isVoter(latest) && s.Roles[r.site].Origin == r.site && !s.EarlyVotes,
 	}
 	for site := range (r.getOtherVoters() & r.links.connected).All() {
 		p := &r.peers[site]

@@ -101,6 +101,9 @@ func (c *Controller[T]) IsSaturated() bool {
 	return c.isShedding() || c.Window.IsCongested() && c.Queue.waitingCount > 0
 }
 
+// IsSheddingAllSlots reports whether the controller refuses operations, and not only those of hot slots.
+func (c *Controller[T]) IsSheddingAllSlots() bool { return c.shedding == sheddingAllSlots }
+
 // TakeLongestWait returns the longest wait of the operations that have started since its last call.
 func (c *Controller[T]) TakeLongestWait() (wait time.Duration) {
 	wait, c.longestWait = c.longestWait, 0
