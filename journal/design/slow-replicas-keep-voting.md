@@ -94,6 +94,5 @@ The long failovers beside stalled nodes were not caused by the stalls. Those mak
   base above its own stable position, and hold proposals that it cannot execute. `adoptBase`, the census and the barrier replies all assume the opposite, so that needs a proof first.
 - **Under a lasting overload a returning replica votes, but does not catch up.** It redirects until the load falls, or becomes a learner for its memory and takes a snapshot. Following a peer's checkpoint batches instead of executing would be faster.
 - **Execution and voting still share a loop.** Ingestion enqueues keys, small batches and checkpoints run on it, and it waits for a batch after 40 ms. Keeping a voter's backlog in archive form would remove the learner's cause of memory.
-- **A connection with transactions moves as a whole,** for all partitions, since a flow has one route. The replica does not count that in the cost of the hop.
-- **Routers do not know a site's load.** They may choose a congested site while most are not. An advertised backlog delay would let them weigh it.
-- A write that was forwarded to a node which dies still gets `-UNKNOWN` after 3 s.
+
+[Steady routes](steady-routes.md) later changed the thresholds and the choice of sites, and [lost writes](lost-writes.md) has the writes at a failed node.
