@@ -177,7 +177,7 @@ func (c *Controller[T]) isShedding() bool { return c.now < c.sheddingEnd }
 
 // getQueueLimit relates the short queue to the cost in flight, and so its wait to a round trip.
 func (c *Controller[T]) getQueueLimit() int {
-	if !c.isShedding() || c.now-c.emptyTime < maxBurstDuration {
+	if !c.isShedding() || c.now-c.emptyTime < standingQueueDuration {
 		return regulations[notShedding].minQueueLength
 	}
 	minLength := regulations[max(c.shedding, sheddingAllSlots)].minQueueLength // shedding follows at the next update.

@@ -317,8 +317,29 @@ func TestSheddingReplicaQueuesABurstUnlessItsQueueIsStanding(t *testing.T) {
 	if d.Queue.GetLength() != burstLength {
 		t.Fatalf("%d operations of the first burst wait; expected %d", d.Queue.GetLength(), burstLength)
 	}
-	d.time = maxBurstDuration
+	d.time = standingQueueDuration
 	if d.runSteps(time.Millisecond, 0, func() { d.admitOperations(burstLength, 1, 1) }); len(d.refused) != 1+burstLength {
 		t.Errorf("%d operations of the second burst are refused; expected %d", len(d.refused)-1, burstLength)
+	}
+}
+
+// Both delays exceed their targets for 400 ms of every second, as on busy shared machines. The first case starts with shedding.
+func TestRecurringBurstsLeaveTheWindowItsLoad(t *testing.T) {
+	for _, isShedding := range []bool{true, false} {
+		m := newLatencyModel()
+		m.peerFeedback.IsMajoritySaturated = isShedding
+		runSecond := func() {
+			m.getMajorityDelay, m.latency = func() time.Duration { return 100 * time.Millisecond }, 300*time.Millisecond
+			m.runLoad(400*time.Millisecond, 30)
+			m.getMajorityDelay, m.latency = func() time.Duration { return 6 * time.Millisecond }, 200*time.Millisecond
+			m.runLoad(600*time.Millisecond, 30)
+		}
+		for range 15 {
+			runSecond()
+		}
+		refusedCount := len(m.refused)
+		if runSecond(); len(m.refused) > refusedCount || m.Queue.GetLength() > 0 {
+			t.Errorf("isShedding is %t: the last second has %d refusals, and leaves %d operations waiting; expected none", isShedding, len(m.refused)-refusedCount, m.Queue.GetLength())
+		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 	// linkTarget is the wait for a link above which the window shrinks.
 	linkTarget = 30 * time.Millisecond
 	// minorityOwnTarget is the lowest target for the own delay while no majority is saturated. The other sites' writes cause most of that delay.
-	minorityOwnTarget = 150 * time.Millisecond
+	minorityOwnTarget = 250 * time.Millisecond
 	// maxOwnDelay stops all starts. A write behind a longer backlog would often time out, with an unknown outcome.
 	maxOwnDelay = 600 * time.Millisecond
 	// maxRunQueueDelay bounds the part of client connections in the signal. Their wait alone must not stop all starts.
@@ -28,6 +28,8 @@ type regulation struct {
 	targets Delays
 	// Each released unit shrinks the window by the excess over a target, divided by decreaseTime. That exceeds the time until the effect shows.
 	decreaseTime time.Duration
+	// A delay that has exceeded its target for less than burstDuration only stops the growth, up to maxBurstDelay.
+	burstDuration time.Duration
 	// releaseTime spreads the starts that a batch of replies allows. A burst would otherwise recur in each round trip.
 	releaseTime time.Duration
 	// minQueueLength is the lowest limit on the number of waiting operations.
@@ -41,11 +43,12 @@ var regulations = [...]regulation{
 	// A slow replica has the time to redirect its clients.
 	notShedding: {
 		targets:      Delays{Majority: 40 * time.Millisecond, Own: 300 * time.Millisecond, Link: linkTarget},
-		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
+		decreaseTime: 500 * time.Millisecond, burstDuration: time.Second, releaseTime: 40 * time.Millisecond, minQueueLength: MaxWaitingCount,
 	},
 	sheddingAllSlots: {
 		targets:      Delays{Majority: 20 * time.Millisecond, Own: 40 * time.Millisecond, Link: linkTarget},
-		decreaseTime: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond, minQueueLength: 8 * quantum, overdraft: 2 * minSize,
+		decreaseTime: 400 * time.Millisecond, burstDuration: 500 * time.Millisecond, releaseTime: 40 * time.Millisecond,
+		minQueueLength: 8 * quantum, overdraft: 2 * minSize,
 	},
 	// The processors keep idle moments and the hot slots start evenly, so the other slots wait for no backlog.
 	sheddingHotSlots: {
@@ -64,7 +67,7 @@ const (
 	lowestRoundTripCount = 1.2
 	// Without an excess, each executed unit adds minGain, and gainPerQuietSecond for each second since the last excess, up to
 	// maxProbingGain. It adds up to slowStartGain while there is neither congestion nor shedding.
-	minGain, gainPerQuietSecond, maxProbingGain, slowStartGain = 0.04, 0.25, 0.5, 5
+	minGain, gainPerQuietSecond, maxProbingGain, slowStartGain = 0.04, 0.15, 0.5, 5
 	// The size then also allows the highest rate of about provenRateDecayTime, less restoreDiscount of it at the target, up to
 	// restoredHeadroom times the cost in flight. A burst of starts counts for up to maxSurplusDuration.
 	restoreDiscount, restoredHeadroom       = 0.6, 1.5
@@ -79,12 +82,14 @@ const (
 	// so a recurring burst keeps its window. An excess of unusedSizeExcess removes all above congestedHeadroom times that cost.
 	idleHeadroom, idleDecayTime         = 5, 5 * time.Second
 	congestedHeadroom, unusedSizeExcess = 1.25, 100 * time.Millisecond
+	// A burst leaves the size burstHeadroom times the cost in flight. The part of the majority's delay above maxBurstDelay is an excess at once.
+	burstHeadroom, maxBurstDelay = 2, 120 * time.Millisecond
 	// rateTimeConstant is that of the mean rate of releases.
 	rateTimeConstant = 400 * time.Millisecond
 	// A slot is hot while its cost exceeds both minHotCost and the cost in flight over maxHotSlotCount.
 	maxHotSlotCount, minHotCost = 8, minSize / 2
 	// Only hot slots are shed while they have minHotShare of the starts. Each start has the weight hotShareSmoothing.
-	minHotShare, hotShareSmoothing = 0.3, 1.0 / 256
+	minHotShare, hotShareSmoothing = 0.4, 1.0 / 256
 	// Slow links do not limit the first maxLocalCost units that cross no link.
 	maxLocalCost = 512
 )
@@ -99,8 +104,8 @@ const (
 	expiryInterval = 20 * time.Millisecond
 	// A refusal shows that the clients do not slow down, and starts shedding. The wait is then at most sheddingWait.
 	sheddingWait = 100 * time.Millisecond
-	// A queue that has not been empty for maxBurstDuration is then short: one operation for shortQueueDivisor units in flight.
-	maxBurstDuration, shortQueueDivisor = 250 * time.Millisecond, 32
+	// A queue that has not been empty for standingQueueDuration is then short: one operation for shortQueueDivisor units in flight.
+	standingQueueDuration, shortQueueDivisor = 250 * time.Millisecond, 32
 	// Shedding ends once half of the window has been unused for SheddingDuration, or all is answered and none has arrived for idleTimeout.
 	SheddingDuration, idleTimeout = 500 * time.Millisecond, 50 * time.Millisecond
 	// A read waits for the disk for maxDiskWait, so the later operations of its session do not reach MaxWait.

@@ -98,7 +98,7 @@ func TestPausesLeaveTheWindowItsRate(t *testing.T) {
 	}
 }
 
-func TestLastingLossOfCapacityIsLearnedWithinTwoSeconds(t *testing.T) {
+func TestLastingLossOfCapacityIsLearnedWithinThreeSeconds(t *testing.T) {
 	testutil.SkipIfShort(t)
 	m := clusterModel{offeredRate: 12_000, capacity: 16_000, hasThrottles: true, getSpeed: func(_ int, now time.Duration) float64 {
 		if now < 3*time.Second {
@@ -107,7 +107,7 @@ func TestLastingLossOfCapacityIsLearnedWithinTwoSeconds(t *testing.T) {
 		return 0.25
 	}}
 	m.runModel()
-	if usedShare, latency := m.summarizeSeconds(5); usedShare < 0.9*0.25 || latency > 350*time.Millisecond {
+	if usedShare, latency := m.summarizeSeconds(6); usedShare < 0.9*0.25 || latency > 350*time.Millisecond {
 		t.Errorf("%.2f of the remaining capacity is used at a p99 of %v; expected 0.9 and 350 ms", usedShare/0.25, latency)
 	}
 }

@@ -47,6 +47,8 @@ type Window struct {
 	congestion time.Duration
 	// stallDuration is the time for which the window has been about full without an execution, and quietDuration that without an excess delay.
 	stallDuration, quietDuration time.Duration
+	// excessDuration is the time for which a delay of processors has exceeded its target without interruption.
+	excessDuration time.Duration
 	// overdraft is the cost by which the slots that are not hot may exceed size.
 	overdraft int
 	// isLimitedByLinks is set if the last excess delay was that of the links.
@@ -149,6 +151,11 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 		targets.Own = max(targets.Own, minorityOwnTarget)
 	}
 	processorExcess := max(feedback.Majority-targets.Majority, feedback.Own-targets.Own, 0)
+	if w.excessDuration += elapsed; processorExcess == 0 {
+		w.excessDuration = 0
+	} else if w.excessDuration < regulations[shedding].burstDuration {
+		processorExcess = max(feedback.Majority-maxBurstDelay, feedback.Own-maxOwnDelay, 0)
+	}
 	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
 		// A small excess must undo the growth that a small deficit allows, or the delay would settle far above its target.
 		smallDecrease := minGain * min(float64(excess)/float64(targets.Majority), 0.5)
@@ -156,6 +163,11 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 		w.congestion, w.isLimitedByLinks = min(w.congestion+excessWeight*excess, maxCongestion), excess > processorExcess
 		w.quietDuration, w.surplusCost = 0, 0
 		w.reduceUnusedSize(max(congestedHeadroom*usedCost, w.getLowestSize()), float64(excess)/float64(unusedSizeExcess))
+		return
+	}
+	if w.excessDuration > 0 {
+		w.gain, w.quietDuration, w.surplusCost = 0, 0, 0
+		w.reduceUnusedSize(max(burstHeadroom*usedCost, w.getLowestSize()), float64(max(feedback.Majority-targets.Majority, 0))/float64(unusedSizeExcess))
 		return
 	}
 	w.congestion, w.quietDuration = max(w.congestion-elapsed, 0), w.quietDuration+elapsed
