@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -141,7 +143,7 @@ func (r *rangeReader) readBlock(file io.ReaderAt, h *blockHeader) error {
 func (r *rangeReader) addProposals(file io.ReaderAt, h *blockHeader) (slots slotmap.Table, _ error) {
 	payload, err := h.readPayload(file)
 	if err == nil {
-		payload, err = r.store.decompressor.DecodeAll(payload, nil)
+		payload, err = s2.Decode(nil, payload)
 	}
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
-// A segment is a file of consecutive blocks. Each block is a blockHeader, a CRC-32C of that, and a compressed payload:
+// A segment is a file of consecutive blocks. Each block is a blockHeader, a CRC-32C of that, and a payload compressed with S2:
 // a slotmap.Table and a sequence of keychange.Proposal in execution order.
 
 const (

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -44,10 +43,9 @@ func (o *Options) getSegmentDuration() time.Duration { return min(o.Retention/8,
 
 // Store is safe for concurrent use.
 type Store struct {
-	options      Options
-	decompressor *zstd.Decoder
-	cancel       context.CancelFunc
-	expiry       sync.WaitGroup
+	options Options
+	cancel  context.CancelFunc
+	expiry  sync.WaitGroup
 
 	// mutex is not held during I/O.
 	mutex sync.Mutex
@@ -69,7 +67,7 @@ type partitionLog struct {
 }
 
 // Open lists the files in options.Directory, and starts to delete the expired ones.
-func Open(options Options) (_ *Store, err error) {
+func Open(options Options) (*Store, error) {
 	s := &Store{options: options, logs: map[logKey]*partitionLog{}}
 	names, err := options.FileSystem.List(options.Directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -83,9 +81,6 @@ func Open(options Options) (_ *Store, err error) {
 		if err := s.listSegments(key); err != nil {
 			return nil, err
 		}
-	}
-	if s.decompressor, err = zstd.NewReader(nil); err != nil {
-		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s.cancel = cancel

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -63,7 +63,6 @@ type Writer struct {
 	stop, done   chan struct{}
 
 	// The remaining fields are owned by runAppender.
-	compressor *zstd.Encoder
 	file       vfs.File
 	openTime   time.Time
 	fileBytes  int64
@@ -78,11 +77,8 @@ type Writer struct {
 }
 
 // OpenWriter returns the Writer of a replica, which must be the only one of id. The caller first calls ResumeAt.
-func (s *Store) OpenWriter(id slotmap.PartitionID) (_ *Writer, err error) {
+func (s *Store) OpenWriter(id slotmap.PartitionID) (*Writer, error) {
 	w := &Writer{store: s, key: logKey{partition: id}, syncRequests: make(chan chan struct{}), stop: make(chan struct{}), done: make(chan struct{})}
-	if w.compressor, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false)); err != nil {
-		return nil, err
-	}
 	s.updateLog(w.key, func(log *partitionLog) { log.hasWriter = true })
 	if err := w.recoverEnd(); err != nil {
 		s.updateLog(w.key, func(log *partitionLog) { log.hasWriter = false })
@@ -278,7 +274,8 @@ func (w *Writer) writeBlock(b *pendingBlock) error {
 	}
 	w.payload = append(w.slots.AppendEncoding(reuseBuffer(w.payload)), b.proposals...)
 	const payloadOffset = headerBytes + crc32.Size
-	w.output = w.compressor.EncodeAll(w.payload, append(reuseBuffer(w.output), make([]byte, payloadOffset)...))
+	w.output = slices.Grow(reuseBuffer(w.output), payloadOffset+s2.MaxEncodedLen(len(w.payload)))
+	w.output = w.output[:payloadOffset+len(s2.Encode(w.output[payloadOffset:cap(w.output)], w.payload))]
 	header := blockHeader{uint32(len(w.output) - payloadOffset), computeChecksum(w.output[payloadOffset:]), b.extent, w.fileBytes + payloadOffset}
 	header.encodeInto(w.output)
 	if _, err := w.file.Write(w.output); err != nil {
