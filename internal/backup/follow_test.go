@@ -122,6 +122,7 @@ func TestKilledFollowerLeavesARestorableBackupAndAnotherOutlastsAResize(t *testi
 	resized.waitForCoverage(until)
 	source.ApplyFault("resize", "2")
 	source.runCommands(buildSetCommands("later", 100)...)
+	resized.waitForBarrier()
 	testutil.RequireNoError(t, resized.Process.Signal(syscall.SIGTERM))
 	resized.waitForExit(0)
 	testutil.RequireNoError(t, source.Stop())

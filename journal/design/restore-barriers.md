@@ -34,6 +34,8 @@ Only the last was built. The others were rejected by reasoning.
 - **One clock.** A barrier has the time at which the follower's machine knew it to be passed, kept within the interval of the median partition. That is an upper bound, so a mistake is never included.
 - **A barrier that splits a transaction is skipped.** Lowering its positions would give a state that no instant had. That takes clocks of partners that are over 400 ms apart.
 - **A cut uses a barrier only after an early release.** The first attempt is shared with cluster version 2, and needs no report of a slow node. When that version is dropped, `pinBarrierCut` can replace `pinConsistentCut`, and the dating of changes can go.
+- **A resize no longer ends the backup.** The stream has only the markers of a slot migration, and a restore applies each slot's changes by version. The copy's rows would not do, since it can start before the snapshot.
+  A new partition records its first 10 s without a lease, because its nodes may not have had one yet.
 
 ## Cost
 
@@ -48,7 +50,7 @@ With five sites and two partitions, the highest latency of a simulated client ro
 | `TestRestoreToATimeHasEarlierWriteAtHigherPosition` | It required a write that was answered 50 ms before the time. It now requires a prefix of a client's writes, none sent after the time, and all that are 3 s older |
 | The other tests of `restore_time_test.go` | They run unchanged at cluster version 2. `restore_barrier_test.go` has the outcomes of version 3 |
 | `TestBackupsUnderMixedLoadKeepTheirPromises` | The restore must now be a prefix. It must be complete up to 1 s before its barrier, instead of 50 ms before the requested time |
-| The two of `backup/follow_test.go` | They restore to a barrier after their writes, instead of 300 ms after them |
+| The two of `backup/follow_test.go` | They restore to a barrier after their writes, instead of 300 ms after them. The one that expected a resize to end the backup now expects it to continue |
 
 ## What remains
 
