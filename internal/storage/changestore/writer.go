@@ -275,7 +275,7 @@ func (w *Writer) writeBlock(b *pendingBlock) error {
 	w.payload = append(w.slots.AppendEncoding(reuseBuffer(w.payload)), b.proposals...)
 	const payloadOffset = headerBytes + crc32.Size
 	w.output = slices.Grow(reuseBuffer(w.output), payloadOffset+s2.MaxEncodedLen(len(w.payload)))
-	w.output = w.output[:payloadOffset+len(s2.Encode(w.output[payloadOffset:cap(w.output)], w.payload))]
+	w.output = w.output[:payloadOffset+len(s2.Encode(w.output[payloadOffset:cap(w.output)], w.payload))] //nolint:staticcheck // Its successor MinLZ limits a block to 8 MiB, which one proposal can exceed.
 	header := blockHeader{uint32(len(w.output) - payloadOffset), computeChecksum(w.output[payloadOffset:]), b.extent, w.fileBytes + payloadOffset}
 	header.encodeInto(w.output)
 	if _, err := w.file.Write(w.output); err != nil {
