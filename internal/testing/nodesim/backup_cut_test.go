@@ -236,6 +236,7 @@ func TestBackupCutDoesNotWaitForTheClockOfAnotherPartition(t *testing.T) {
 
 // The transaction steps the clock of the first partition past its position, and commits below that of the second.
 func TestBackupCutIsRepeatedIfAClockStepSplitsATransaction(t *testing.T) {
+	t.Parallel()
 	for _, milliseconds := range []int{0, 20, 50, 100, 150, 200, 250, 300, 400, 500, 700, 1000} {
 		delay := time.Duration(milliseconds) * time.Millisecond
 		t.Run(delay.String(), func(t *testing.T) { checkCutDuringClockStep(t, delay) })

@@ -48,6 +48,7 @@ func (p procedure) checkCutsHavePrefixes(readCut clusterReader, coordinator, m *
 }
 
 func TestBackupCutHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{350 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
 			runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {

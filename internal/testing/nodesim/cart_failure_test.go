@@ -97,6 +97,7 @@ func (p procedure) requireAcknowledgedCarts(seats []any, isAcknowledged []bool) 
 }
 
 func TestCartsInFlightAreDecidedWithinASecondOfACrash(t *testing.T) {
+	t.Parallel()
 	for name, crashedNodeCount := range map[string]int{"node": 1, "site": len(partitionTags)} {
 		t.Run(name, func(t *testing.T) {
 			runBootstrappedProcedure(t, siteCount, len(partitionTags), func(t *testing.T, p procedure) {

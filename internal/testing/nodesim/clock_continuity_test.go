@@ -33,6 +33,7 @@ func TestLateAcceptanceEndsNoHold(t *testing.T) {
 }
 
 func TestSiteWithARightClockEndsNoHoldAfterMostClocksWereReset(t *testing.T) {
+	t.Parallel()
 	const holdDuration = time.Minute
 	for _, isRebooted := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRebooted=", isRebooted), func(t *testing.T) {
@@ -106,6 +107,7 @@ func TestClocksThatAreResetToDifferentTimesDateNoHoldBeforeTheStoredBounds(t *te
 
 // The new nodes agree on the stepped time before they join.
 func TestReplacementOfMostNodesDuringAPendingStepEndsNoHold(t *testing.T) {
+	t.Parallel()
 	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders, removed := p.placeOrders("before"), p.ListMachines()[1:]
 		for site := 1; site < len(p.Sites); site++ {

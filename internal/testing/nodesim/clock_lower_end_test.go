@@ -51,6 +51,7 @@ func TestSiteWithoutProbesEndsNoHoldAfterAStepBack(t *testing.T) {
 
 // A small step removes the origin's upper end (rule T3), so its acceptors check the lower end (rule S7).
 func TestLowerEndCheckRefusesNoWriteWithOneWrongClock(t *testing.T) {
+	t.Parallel()
 	const maxFirstAttemptLatency = 200 * time.Millisecond
 	for _, skew := range []time.Duration{0, -30 * time.Second} {
 		for _, isBareMajority := range []bool{false, true} {

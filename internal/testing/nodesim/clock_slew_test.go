@@ -11,6 +11,7 @@ import (
 func sleepDuringSlew(duration time.Duration) { time.Sleep(duration * slewDivisor / (slewDivisor - 1)) }
 
 func TestSlewOfAllClocksEndsNoHoldEarly(t *testing.T) {
+	t.Parallel()
 	const holdDuration, margin = 2 * time.Minute, 2 * time.Second
 	for _, variant := range []string{"running", "killed", "open interval"} {
 		t.Run(variant, func(t *testing.T) {

@@ -165,6 +165,7 @@ func TestStepsOfMostClocksUnderLoadFailNoCommand(t *testing.T) {
 }
 
 func TestPendingStepOutlastsRestartsRebootsAndEmptyDisks(t *testing.T) {
+	t.Parallel()
 	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		for _, m := range p.ListMachines() {
@@ -188,6 +189,7 @@ func TestPendingStepOutlastsRestartsRebootsAndEmptyDisks(t *testing.T) {
 }
 
 func TestAcceptTimeNeedsAMajorityAndReachesEveryNode(t *testing.T) {
+	t.Parallel()
 	forEachClockStep(t, 2, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		stepClocks(step, p.ListMachines()...)
@@ -255,6 +257,7 @@ func TestStepBeforeTheBootstrapCanBeAccepted(t *testing.T) {
 }
 
 func TestNewPartitionWaitsForAcceptTime(t *testing.T) {
+	t.Parallel()
 	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
 		for site := range p.Sites {

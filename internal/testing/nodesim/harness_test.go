@@ -68,6 +68,7 @@ func addSurge(load *workload.Workload, factor float64, start, end time.Duration)
 }
 
 // forEachSeed runs body in simulated time, in a process of its own for each seed.
+// A test that calls it from subtests calls t.Parallel itself, or no other test runs beside it.
 func forEachSeed(t *testing.T, body func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	testName := t.Name()

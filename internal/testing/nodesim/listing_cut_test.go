@@ -120,6 +120,7 @@ func TestKeyCountReadsAnotherSiteBesideTransactions(t *testing.T) {
 }
 
 func TestListingsAreAnsweredWhileANodeIsDownAndTheNearestSiteIsFar(t *testing.T) {
+	t.Parallel()
 	for _, roundTrip := range []time.Duration{240 * time.Millisecond, 400 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			runOnEquidistantSites(t, roundTrip, func(t *testing.T, p procedure) {

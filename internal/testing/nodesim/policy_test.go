@@ -52,6 +52,7 @@ func TestConcurrentSchemeChangesReturn(t *testing.T) {
 }
 
 func TestAdminRequestsIgnoreDeletedPartition(t *testing.T) {
+	t.Parallel()
 	for name, sendRequest := range map[string]func(context.Context, admin.Client, int) error{
 		"scheme set": func(ctx context.Context, client admin.Client, index int) error {
 			return client.SetScheme(ctx, []string{"leader", "leaderless"}[index%2])

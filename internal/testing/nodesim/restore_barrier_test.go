@@ -47,6 +47,7 @@ func (p procedure) checkRestoresArePrefixes(source *Machine, writers [2]*Machine
 }
 
 func TestRestoreToATimeIsAPrefixOfTheWrites(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
 			runBootstrappedProcedure(t, 3, nodeCount, func(_ *testing.T, p procedure) {
@@ -65,6 +66,7 @@ func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
 
 // The partitions reach a common timestamp 350 ms apart, or have their own.
 func TestRestoreToATimeIsAPrefixAlthoughClocksDiffer(t *testing.T) {
+	t.Parallel()
 	for skew, maxLoss := range map[time.Duration]time.Duration{350 * time.Millisecond: 6 * time.Second, 2 * time.Hour: time.Second} {
 		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
 			runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {

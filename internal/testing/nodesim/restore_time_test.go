@@ -91,6 +91,7 @@ func (p procedure) delayLinks(isSelected func(from, to int) bool) {
 }
 
 func TestRestoreToATimeLacksLaterWrite(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{0, -time.Hour, time.Hour} {
 		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
 			runWithDatedChanges(t, 1, func(t *testing.T, p procedure) {
@@ -103,6 +104,7 @@ func TestRestoreToATimeLacksLaterWrite(t *testing.T) {
 
 // All wall clocks are right.
 func TestRestoreToATimeLacksLaterWriteIfDelaysAreAsymmetric(t *testing.T) {
+	t.Parallel()
 	for name, isSlowLink := range map[string]func(from, to int) bool{
 		"follower is ahead":  func(from, _ int) bool { return from == 2 },
 		"follower is behind": func(_, to int) bool { return to == 2 },
@@ -153,6 +155,7 @@ func (p procedure) checkRestoreWithClocksAhead(source *Machine, clockSkew time.D
 }
 
 func TestRestoreToATimeHasAPrefixOfUnrelatedWritesAlthoughClocksDiffer(t *testing.T) {
+	t.Parallel()
 	for sourceIndex, clockSkew := range []time.Duration{2 * time.Second, 2 * time.Hour} {
 		t.Run(fmt.Sprint("skew=", clockSkew), func(t *testing.T) {
 			runWithDatedChanges(t, 2, func(t *testing.T, p procedure) {

@@ -44,6 +44,7 @@ func TestResolveSettlesNewTokenAfterSalvageAtClockThatIsBehind(t *testing.T) {
 }
 
 func TestRestoreOfSalvageAtClockThatIsAheadRepeatsNoToken(t *testing.T) {
+	t.Parallel()
 	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
 		time.Sleep(storeFlushDuration)
 		survivor := p.startSoleSurvivor(skew)
@@ -89,6 +90,7 @@ func (p procedure) checkPrintedTime(survivor *Machine, writeTime time.Time) erro
 }
 
 func TestSalvagePrintsNoTimeFromBeforeAStepBack(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		step       time.Duration
 		isRebooted bool
@@ -130,6 +132,7 @@ func TestSalvagePrintsNoTimeFromBeforeAStepBackThatElapsedBeforeAReboot(t *testi
 }
 
 func TestSalvageOrdersBackupsAcrossAStep(t *testing.T) {
+	t.Parallel()
 	forEachClockStep(t, 1, func(t *testing.T, p procedure, step time.Duration) {
 		createBackup := func() string {
 			directory := t.TempDir()

@@ -112,6 +112,7 @@ func (p procedure) flushRestorePhase(m *Machine, phase slotmap.RestorePhase) {
 }
 
 func TestSalvageOmitsRestoringStoreWithDamagedLog(t *testing.T) {
+	t.Parallel()
 	for _, isRestoreLogged := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestoreLogged=", isRestoreLogged), func(t *testing.T) {
 			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {

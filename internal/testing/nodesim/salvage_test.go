@@ -70,6 +70,7 @@ func TestMoveIsUndoneAfterSalvageOfItsStore(t *testing.T) {
 }
 
 func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("skew=%v,isRestarted=%t", skew, isRestarted), func(t *testing.T) {

@@ -273,6 +273,7 @@ func TestSalvageHasWriteAboveAPieceThatIsNotYetSuspended(t *testing.T) {
 // The replicas of the only site replay their logs without a majority, and suspend the pieces in them before they can exchange inputs.
 // From cluster version 2 on, their logs have the inputs of the pieces that they had executed.
 func TestSalvageHasTransactionsThatResolveAfterTheLastCheckpoint(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		maxClockError  time.Duration
 		clusterVersion formats.Cluster

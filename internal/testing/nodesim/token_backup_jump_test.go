@@ -44,6 +44,7 @@ func (p procedure) saveChanges() string {
 }
 
 func TestRestoreKeepsTokenOfBackupTakenAfterAJump(t *testing.T) {
+	t.Parallel()
 	const retention = 2 * time.Minute
 	for name, test := range map[string]struct {
 		jump       time.Duration
@@ -161,10 +162,12 @@ func (p procedure) interruptRestore(directory string) (movedDirectory string) {
 }
 
 func TestRestoreThatResumesAfterAJumpKeepsToken(t *testing.T) {
+	t.Parallel()
 	requireTokenSurvives(t, procedure.resumeRestoreWithSkew)
 }
 
 func TestResumedRestoreKeepsTokenAfterAcceptTimeAtAStandby(t *testing.T) {
+	t.Parallel()
 	const retention = 2 * time.Minute
 	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
 	for name, skew := range map[string]time.Duration{"right clocks": 0, "clocks ahead": clockStep} {
@@ -198,6 +201,7 @@ func TestResumedRestoreKeepsTokenAfterAcceptTimeAtAStandby(t *testing.T) {
 
 // The node that dates the restore hears only one other clock, so a late clock opens its interval.
 func TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock(t *testing.T) {
+	t.Parallel()
 	for name, isLate := range map[string]bool{"right clock": false, "late clock": true} {
 		t.Run(name, func(t *testing.T) {
 			runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
@@ -235,6 +239,7 @@ func TestResolveAbortsNoDroppedTokenRestoredAtNodeWithLateClock(t *testing.T) {
 }
 
 func TestTokenRestoredAtNodeWithClockAheadExpires(t *testing.T) {
+	t.Parallel()
 	const retention = 4 * stepSettlingDuration
 	payment := []any{"ONCE", "payment", "DECRBY", "wallet", 2}
 	for name, skew := range map[string]time.Duration{"right clock": 0, "clock ahead": clockStep} {

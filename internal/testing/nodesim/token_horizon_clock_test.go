@@ -81,6 +81,7 @@ func (p procedure) requireResolution(expected, token string, sendTime time.Time)
 }
 
 func TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention(t *testing.T) {
+	t.Parallel()
 	for name, prepareReboot := range map[string]func(p procedure){
 		"at once":                            func(procedure) {},
 		"after a restore":                    func(p procedure) { p.restoreFromBackup(0) },

@@ -11,6 +11,7 @@ import (
 
 // After the reboot, the token clock of the partition without the payment follows the wrong time.
 func TestResizeAfterRebootWithClocksAheadKeepsLongToken(t *testing.T) {
+	t.Parallel()
 	testutil.SkipIfShort(t)
 	for _, tag := range storedKeys {
 		t.Run("slot of "+tag, func(t *testing.T) {

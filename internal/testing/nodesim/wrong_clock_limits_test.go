@@ -45,6 +45,7 @@ func requireTokenSurvives(t *testing.T, applyFault func(p procedure, skew time.D
 }
 
 func TestRestoreWithClocksAheadRepeatsNoToken(t *testing.T) {
+	t.Parallel()
 	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
 		m, directory := p.Sites[0][0], p.t.TempDir()
 		_, err := backup.CreateBackup(p.t.Context(), getBackupOptions(m), directory)
@@ -58,6 +59,7 @@ func TestRestoreWithClocksAheadRepeatsNoToken(t *testing.T) {
 }
 
 func TestRebootWithClocksAheadKeepsTokenOfLongerRetention(t *testing.T) {
+	t.Parallel()
 	requireTokenSurvives(t, func(p procedure, skew time.Duration) {
 		p.scenario.TokenRetention = stepSettlingDuration
 		rebootWithSkew(skew, p.ListMachines()...)
