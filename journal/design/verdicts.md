@@ -75,7 +75,8 @@ A first rule compared tombstones with the lowest lower end. By estimate that wou
 | --- | --- | --- |
 | 30,000 carts a second on two shows | At 11,000 a second a piece spends about 210 ms in the phase `order`, and is evaluated 2.6 times. The window of its key then admits no more. The nodes use 12 to 14 cores. The simulator reaches 30,000, so the cause is probably the duration of an exchange: a long forecast, and a poll of up to 5 ms, for each undetermined verdict. That is not confirmed | Count undetermined verdicts and time forecasts on real processes. Refine only up to the last undetermined candidate, from cached effects. Make all participants refuse the same carts |
 | The peak with a tenth of carts, and a cart's cost of under four writes | See [the CPU of a cart](cart-cpu.md) | |
-| Writes behind a cart wait for its slowest partner | They need the cart's outcome. A stalled partner also stops early verdicts (V9) | Measure on shared machines how often `findFixedTimestamp` is the limit |
+| Writes behind a cart wait for its slowest partner | They [need the cart's outcome](relayed-verdicts.md#what-a-write-behind-a-cart-waits-for). Stalls below about 30 ms are too short for a relay | Let a stalling origin close ahead sooner. With spare CPU, forecast at the frontier |
 | Absolute deadlines, `PEXPIRE GT`, reads, scripts and users with key patterns exchange rows | Their verdicts depend on the merged time, or on all keys | Start with `GET`, whose result needs a size limit |
-| A separable cart can get `-UNKNOWN` if the assembler's node fails | Under contention only the assembler gets the results | Send the results to all participants at the client's site |
+| A separable cart without a token can get `-UNKNOWN` if the assembler's node fails | Under contention only the assembler gets the results | Let the other participants at the client's site wait for the results too |
+| On processors 40 times slower, the onset of an overload of separable carts gives `-UNKNOWN` in 3 of 8 seeds | The first windows of all sites need over 3 s. At 20 times, 16 seeds had none | Derive the first window from the measured cost of a piece |
 | Sold-out holds cost as much as granted ones | See [guards](guards.md) | |
