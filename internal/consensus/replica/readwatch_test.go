@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -78,4 +79,22 @@ func TestReadOfSeveralKeysIsProposedAfterSnapshot(t *testing.T) {
 	requireCondition(t, a.InstallSnapshot(b.state.checkpoint) == nil, "the snapshot is installed")
 	exchangeMessages(a, b, c)
 	requireCondition(t, string(read.Reply) == "x" && read.AttemptCount > 0, "the read is proposed")
+}
+
+func TestChangeOfWatchedKeyIsDetectedAmongKeysWithEqualLowBits(t *testing.T) {
+	for _, otherCount := range []int{1, math.MaxUint8 - 1, math.MaxUint8, math.MaxUint8 + 1} {
+		for _, endsOthers := range []bool{false, true} {
+			watches, read, other := readWatches{lastNumber: 1}, &request{Request: Request{Keys: []order.KeyHash{1 << 32}}}, &request{}
+			for index := range otherCount {
+				other.Keys = append(other.Keys, order.KeyHash(index+2)<<32)
+			}
+			watches.startWatch(read)
+			if watches.startWatch(other); endsOthers {
+				watches.endWatch(other)
+			}
+			if watches.recordChange(read.Keys); !watches.hasChanged(read) {
+				t.Errorf("the change is missed with %d other keys and endsOthers %t", otherCount, endsOthers)
+			}
+		}
+	}
 }
