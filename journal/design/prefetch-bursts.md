@@ -36,7 +36,22 @@ so the figures for single functions are the more reliable. The *node* figures ar
 | A counting filter before the watched keys | Node | 1.0, 0.7% with 1,024 counters, which thousands of keys filled. It now has 32,768 |
 | The token index is rebuilt at a quarter of stale entries, not a sixteenth | Arithmetic | A quarter of the rebuilds once tokens last over two minutes. At 20 s they took 0.28 µs |
 
-RESULTS
+## Together
+
+Beside bce75fd3 on three sites, a follower took 0.92 of the CPU: the writer 0.76, lookups 0.66, the loop 0.94 and execution 0.97.
+
+Beside 06045ccd, 76b91840 ran once on an idle 32-core machine: seven sites with ring7's delays, three nodes of each build and a coordinator of 06045ccd, 12 million keys,
+tokens for 40 s, and one share. The figures include the batching interval, which also saves the old nodes messages.
+
+| | 06045ccd | 76b91840 | Ratio | Target |
+| --- | --- | --- | --- | --- |
+| `booking.json`, cores a node | 1.48 to 1.50 | 1.25 to 1.27 | 0.84 | 0.7, missed |
+| Seat holds, cores a node | 0.96 to 1.04 | 0.80 to 0.82 | 0.82 | 0.65, missed |
+| Peak memory, MiB | 3,713 to 3,749 | 3,714 to 3,756 | 1.00 | At most 1.15 |
+| From `kill -9` of all nodes until each listens, s | 4.5 to 4.7 | 3.9 to 4.1 | 0.87 | 3 s, missed |
+
+All seven served after 7.5 s. That run ended before `verify` did. Three sites, one of them 06045ccd, had equal digests after `booking.json` with evictions and a `kill -9` under load.
+Fourteen power losses of three nodes under load, some within a flush and two after a failed sync, lost no acknowledged write and left equal digests.
 
 ## Without gain
 
@@ -61,4 +76,14 @@ A log after a crash has up to that many writes, and a replica that returns under
 
 ## What remains
 
-REMAINS
+No item is large. On an idle 32-core machine, a follower with 12 million keys under `booking.json` spent 23.5% in decoding, lookups and execution, 22% on the loop, which includes a part of those,
+21% on clients' connections, 10.5% in the writer, 8% in flushes and merges, and 7% in the runtime's scheduler. The same executor takes about half as long in the replay,
+where it stays on one core. To reach 0.7 from 0.84 with execution and storage alone, they would have to lose another two fifths.
+
+| Item | Share of a node | Idea |
+| --- | --- | --- |
+| New pages for row files | 3 to 4% on machines whose hosts take back free memory: a new file is written at 0.3 GB/s there, and an overwritten one at 7.2 | Keep unused files up to an eighth of the store. Let `createFile` take one with `ReuseForWrite`, and truncate it at the end; the random checksum seed already rejects old content. `vfs.File` cannot truncate, and a copy by hard links would be overwritten. The development machine does not show the cost, so measure there |
+| The lookups of an early dry run, which are serial | 0.7% with seven sites | Probe the writes of one socket read together |
+| The sweep | 6% of the coordinator, of which 1.8 are the pass for repairs | Record in the header that a store needs no repair. Each scan also seeks in about 200 layers in memory |
+| An insertion into the queue of one hot key | Not measured | It shifts every later proposal. Merge a message's proposals in one pass |
+| A restart | 4 s, and then the log | The table has one writer. Divide its pages and segments among the readers, by the first bits of the hash |
