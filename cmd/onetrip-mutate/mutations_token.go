@@ -80,7 +80,7 @@ var tokenMutations = []mutation{
 	{"token bound: a covered record is copied over a later one", "ScanRows",
 		"hasLegacyTokens || IsLegacyToken(storageKey)", "false",
 		"command.TestCopiedTokenIsNotReplacedByItsCoveredRecord"},
-	{"token bound: a covered record is among the changes of a moving slot", "ListChangedTokens",
+	{"token bound: a covered record is among the changes of a moving slot", "ListChangedRows",
 		"rowformat.OmitSupersededTokens(rows)", "rows",
 		"storage/statemachine.TestTrackedSnapshotOmitsSupersededToken"},
 	{"token bound: a covered record is valid in a copy", "ScanRows",

@@ -46,7 +46,8 @@ type StepSequence uint64
 // it. Step 0 starts the attempt, ends any other on these slots, and must not be sent twice. A further step
 // takes effect once, directly after its predecessor, and never after the attempt has ended (rule 12).
 type SlotMigrationStep struct {
-	// Slots are at the version that the slot migration gives them.
+	// Slots are at the version that the slot migration gives them. A step other than the first and the last needs only the
+	// attempt's first slot, and those of its rows.
 	Slots slotmap.Table
 	// Attempt is random and not zero.
 	Attempt  uint64
@@ -175,6 +176,23 @@ func ListImportedSlots(rows rowformat.RowScanner, owner slotmap.PartitionID) (im
 	return imported
 }
 
+// SelectUnstartedSlots returns those of slots on which rows has no attempt at their version or a later one.
+func SelectUnstartedSlots(rows rowformat.RowScanner, slots slotmap.Table) slotmap.Table {
+	markers, _ := scanSlotMarkers(rows) // Step 0 reports a malformed marker.
+	return slots.SelectSlots(func(slot slotmap.Run) bool { return markers[slot.First].version < slot.Version })
+}
+
+// SelectUnfinishedSlots returns those of slots on which step 0 would start an attempt in rows.
+func SelectUnfinishedSlots(rows rowformat.RowScanner, slots slotmap.Table) slotmap.Table {
+	markers, _ := scanSlotMarkers(rows) // Step 0 reports a malformed marker.
+	return slots.SelectSlots(func(slot slotmap.Run) bool { return !markers[slot.First].hasFinished(slot) })
+}
+
+// hasFinished reports whether the partition has done its part of the migration that gives slot its version.
+func (marker slotMarker) hasFinished(slot slotmap.Run) bool {
+	return marker.version > slot.Version || marker.version == slot.Version && marker.state != SlotOpen
+}
+
 func scanSlotMarkers(rows rowformat.RowScanner) (markers map[uint16]slotMarker, firstErr error) {
 	markers = map[uint16]slotMarker{}
 	visitSlotMarkers(rows, func(slot uint16, marker slotMarker, err error) {
@@ -197,7 +215,7 @@ func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {
 		switch x.failure = err; {
 		case err != nil:
 			return
-		case step.Sequence == 0 && (marker.version > slot.Version || marker.version == slot.Version && marker.state != SlotOpen):
+		case step.Sequence == 0 && marker.hasFinished(slot):
 			x.reply.WriteConstant(ReplySlotMigrationFinished)
 			return
 		case step.Sequence > 0 && marker.attempt != step.Attempt:

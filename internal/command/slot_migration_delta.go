@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -56,11 +57,17 @@ func (b *StepBatch) addDelta(row rowformat.Row, delta []byte) {
 // IsEmpty reports whether the batch has no row.
 func (b *StepBatch) IsEmpty() bool { return len(b.whole.Rows) == 0 }
 
+// CountRows returns the number of rows in the batch.
+func (b *StepBatch) CountRows() int { return len(b.whole.Rows) }
+
 // GetSentBytes returns about the size of the rows in the result of CompileStep, if that allows deltas.
 func (b *StepBatch) GetSentBytes() int { return b.whole.ByteCount - b.savedBytes }
 
 // CompileStep is CompileSlotMigrationStep for the rows of the batch.
 func (b *StepBatch) CompileStep(step SlotMigrationStep, allowsDeltas bool) Operation {
+	if step.Sequence > 0 && step.Result == SlotOpen {
+		step.Slots = b.selectSlots(step.Slots)
+	}
 	if !allowsDeltas || len(b.deltas) == 0 {
 		return CompileSlotMigrationStep(step, b.whole.Rows)
 	}
@@ -74,6 +81,24 @@ func (b *StepBatch) CompileStep(step SlotMigrationStep, allowsDeltas bool) Opera
 			}
 		}
 	})
+}
+
+// selectSlots returns those slots of an attempt that a step between its first and its last must name: the first one, whose
+// marker has the sequence, and those of the rows. The cost of a step thus does not grow with the attempt's slots.
+func (b *StepBatch) selectSlots(attempt slotmap.Table) (selected slotmap.Table) {
+	slots := []uint16{attempt[0].First}
+	for _, row := range b.whole.Rows {
+		if slot := row.GetSlot(); slot != slots[len(slots)-1] {
+			slots = append(slots, slot)
+		}
+	}
+	slices.Sort(slots)
+	for _, slot := range slices.Compact(slots) {
+		run := attempt.FindRun(slot)
+		run.First, run.Last = slot, slot
+		selected = selected.Append(run)
+	}
+	return selected
 }
 
 func (p *program) hasDeltas() bool {

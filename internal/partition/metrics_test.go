@@ -113,7 +113,7 @@ func TestRefusalOfTheReplicaIsCountedByItsCause(t *testing.T) {
 	var reply operation.Reply
 	write := submission{operation: compileOperation(t, "SET", "key", strings.Repeat("v", 1<<16)), done: func(received operation.Reply) { reply = received }}
 	for reply.Data == nil { // They bypass the window, and so reach the replica's limit.
-		driver.startSlotMigrationStep(write)
+		driver.startOperation(new(write))
 	}
 	for cause, counter := range driver.options.Metrics.shedOperations {
 		var metric dto.Metric

@@ -82,12 +82,12 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	}
 	var batch inputs
 	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes, true)
-	driver.startOperations(batch.submissions)
+	driver.startArrivals(batch.submissions, false)
 	if expected := []string{string(operation.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}
-	if waitingCount, cost := driver.admission.Queue.GetLength(), driver.admission.Window.GetInFlightCost(); waitingCount != queueLength || cost <= flowcontrol.InitialSize {
-		t.Errorf("%d operations wait, and the cost in flight is %d; expected the other writes to wait, and the step to be charged", waitingCount, cost)
+	if waitingCount, cost := driver.admission.Queue.GetLength(), driver.admission.Window.GetInFlightCost(); waitingCount != queueLength || cost != flowcontrol.InitialSize || len(driver.migrationSteps) > 0 {
+		t.Errorf("%d operations wait, and the cost in flight is %d; expected the other writes to wait, and the step to start without a charge", waitingCount, cost)
 	}
 }
 

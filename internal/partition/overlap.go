@@ -62,6 +62,8 @@ func (p *Partition) takeMachine(hasExecuted, hasCalls bool) {
 
 // startArrivals starts the operations of a step. After a large batch another is likely, so it starts that first.
 func (p *Partition) startArrivals(arrived []submission, followsLargeBatch bool) {
+	arrived = p.queueMigrationSteps(arrived)
+	defer p.startMigrationSteps()
 	if followsLargeBatch {
 		if len(p.overlap.waiting) > 0 {
 			p.releaseResults()
@@ -95,6 +97,6 @@ func (p *Partition) startArrivals(arrived []submission, followsLargeBatch bool) 
 }
 
 func (p *Partition) needsMachine(submitted *submission) bool {
-	return submitted.isSlotMigrationStep || submitted.operation.Kind == command.KindStaleRead && !p.isLargeRead(&submitted.operation) ||
+	return submitted.operation.Kind == command.KindStaleRead && !p.isLargeRead(&submitted.operation) ||
 		p.wouldOvertakeStaleRead(submitted)
 }

@@ -253,7 +253,6 @@ func TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 func TestSlotMigrationFinishesDespiteKillsAndPauses(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
 	c.runUnderLoad(25*time.Second, func() {
-		remaining := c.requestRebalancing("mumbai/2", 0, 1, 2)
 		for round, fault := range []struct {
 			action, undo string
 			targets      []string
@@ -265,13 +264,17 @@ func TestSlotMigrationFinishesDespiteKillsAndPauses(t *testing.T) {
 			{"wipe", "start", []string{"tokyo/3", "singapore/0"}},
 			{"pause", "resume", []string{"tokyo"}},
 		} {
-			remaining -= 512
-			c.waitForSlotMigrations("mumbai/2", remaining)
-			time.Sleep(time.Duration(round) * 170 * time.Millisecond) // Each fault meets another step.
+			// Partition 3 hands over all its slots in the even rounds, and gets as many back in the odd ones.
+			partitions, expected := []slotmap.PartitionID{0, 1, 2}, []int{5462, 5461, 5461, 0}
+			if round%2 == 1 {
+				partitions, expected = append(partitions, 3), []int{4096, 4096, 4096, 4096}
+			}
+			c.requestRebalancing("mumbai/2", partitions...)
+			time.Sleep(500*time.Millisecond + time.Duration(round)*170*time.Millisecond) // Each fault meets another step.
 			c.ApplyFault(fault.action, fault.targets...)
 			time.Sleep(1500 * time.Millisecond)
 			c.ApplyFault(fault.undo, fault.targets...)
+			c.checkSlotCounts(c.waitForSlotMigrations("mumbai/2", 0), expected...)
 		}
-		c.checkSlotCounts(c.waitForSlotMigrations("mumbai/2", 0), 5462, 5461, 5461, 0)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -23,10 +24,11 @@ func TestRule12SecondAttemptReplacesOnlyDifferingBuckets(t *testing.T) {
 	source.runRandomWrites(random, 150)
 
 	second := destination.startAttempt(movedSlots, 2, nil)
-	buckets := SummarizeRows(source, movedSlots, random.Uint64()).FindDifferences(destination, movedSlots)
-	testutil.RequireNoError(t, second.WriteBuckets(ctx, destination.Clone(), nil, buckets))
+	summary := GetLimits(formats.MaxCluster).SummarizeRows(source, movedSlots, random.Uint64())
+	buckets := summary.FindDifferences(destination, movedSlots)
+	testutil.RequireNoError(t, second.WriteBuckets(ctx, summary, destination.Clone(), nil, buckets))
 	testutil.RequireNoError(t, second.Flush(ctx))
-	testutil.RequireNoError(t, second.WriteBuckets(ctx, nil, source, buckets))
+	testutil.RequireNoError(t, second.WriteBuckets(ctx, summary, nil, source, buckets))
 	testutil.RequireNoError(t, second.Finish(ctx, command.SlotImported))
 	if !maps.Equal(selectRows(destination.State, movedSlots), selectRows(source.State, movedSlots)) {
 		t.Error("the copy differs from its source")
@@ -63,7 +65,7 @@ func TestFencedPassReadsNoUnchangedTokens(t *testing.T) {
 func TestFencedPassReadsNoUnchangedRows(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error {
 		return checkPassReadsNoUnchangedRows(t, "SET {show}%d 1", func(rows rowformat.RowScanner, slot uint16) {
-			SummarizeRows(rows, slotmap.Table{{First: slot, Last: slot}}, 1)
+			GetLimits(formats.MaxCluster).SummarizeRows(rows, slotmap.Table{{First: slot, Last: slot}}, 1)
 		})
 	})
 }

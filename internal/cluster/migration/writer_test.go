@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -185,17 +186,50 @@ func TestRule12StepOfEndedAttemptHasNoEffect(t *testing.T) {
 }
 
 func TestBatchHasOneDestinationAndIsBounded(t *testing.T) {
-	source := newTestPartition(t)
+	source, limits := newTestPartition(t), GetLimits(formats.MinCluster)
 	departing := slotmap.Table{{Last: 399, Owner: 1, Version: 2}, {First: 400, Last: 999, Owner: 2, Version: 2}}
 	for slotLimit, expected := range map[int]int{1: 1, 50: 50, 500: 400} {
-		if actual := SelectBatch(source, departing, slotLimit).CountSlots(); actual != expected {
+		if actual := limits.SelectBatch(source, departing, slotLimit).CountSlots(); actual != expected {
 			t.Errorf("a batch of at most %d slots has %d; expected %d", slotLimit, actual, expected)
 		}
 	}
-	for index := range maxBatchBytes / rowformat.MaxValueBytes {
+	for index := range limits.byteCount / rowformat.MaxValueBytes {
 		source.executeOperation(source.compileLine(fmt.Sprint("SET ", testTags[0], index, " ", strings.Repeat("v", rowformat.MaxValueBytes))))
 	}
-	if batch := SelectBatch(source, departing, 500); batch[0].Last != slotmap.GetSlot([]byte(testTags[0])) {
+	if batch := limits.SelectBatch(source, departing, 500); batch[0].Last != slotmap.GetSlot([]byte(testTags[0])) {
 		t.Errorf("the batch %v does not end at its large slot", batch)
+	}
+}
+
+func TestBatchEndsAtTheSlotThatFillsIt(t *testing.T) {
+	source, departing := newTestPartition(t), slotmap.Table{{Last: 149, Owner: 1, Version: 2}, {First: 160, Last: 399, Owner: 1, Version: 3}}
+	source.runRandomWrites(rand.New(rand.NewPCG(7, 8)), 600)
+	for rowLimit := 1; rowLimit < 1000; rowLimit += 2 * rowLimit {
+		rowCount := 0
+		expected := departing.SelectSlots(func(slot slotmap.Run) bool {
+			isSelected := rowCount < rowLimit
+			for range iterateRows(source, slot) {
+				rowCount++
+			}
+			return isSelected
+		})
+		if actual := (Limits{rowCount: rowLimit, byteCount: 1 << 30}).SelectBatch(source, departing, slotmap.SlotCount); !slices.Equal(actual, expected) {
+			t.Errorf("the batch of %d rows is %v, expected %v", rowLimit, actual, expected)
+		}
+	}
+}
+
+// The second attempt has other slots than the first, and not its first one.
+func TestRule12StepHasNoEffectOnTheSlotsOfAnotherAttempt(t *testing.T) {
+	source, destination, ctx := newTestPartition(t), newTestPartition(t), t.Context()
+	source.runRandomWrites(rand.New(rand.NewPCG(9, 10)), 4000)
+	first := destination.startAttempt(movedSlots, 1, nil)
+	testutil.RequireNoError(t, destination.startAttempt(movedSlots[1:], 2, nil).Finish(ctx, command.SlotImported))
+	testutil.RequireError(t, errors.Join(first.WriteDifference(ctx, nil, source), first.Flush(ctx)), "another attempt has taken over")
+	if rows := selectRows(destination.State, movedSlots[1:]); len(rows) > 0 {
+		t.Errorf("the imported slots have %d rows of the earlier attempt", len(rows))
+	}
+	if unfinished := command.SelectUnfinishedSlots(destination, movedSlots); !slices.Equal(unfinished, movedSlots[:1]) {
+		t.Errorf("the unfinished slots are %v, expected %v", unfinished, movedSlots[:1])
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
@@ -38,15 +39,8 @@ const (
 	RetryDelay = 500 * time.Millisecond
 	// slotMigrationTimeout is that of a slot migration's Watchdog. The longest step is a call to a silent node.
 	slotMigrationTimeout = rpc.MaxDialTimeout + transport.StreamIdleTimeout
-	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
-	// maxFinalPassTime or there have been maxCopyPasses.
-	maxFinalPassTime = 2 * time.Second
-	maxCopyPasses    = 4
-)
-
-var (
-	errOwnershipChanged = errors.New("the departing slots have changed")
-	errRestoring        = errors.New("no slot moves until the restore has finished")
+	// maxPauseTime ends an attempt that has fenced its slots. The next one continues it.
+	maxPauseTime = time.Minute
 )
 
 // Dependencies are the parts of a node that the Migrator uses.
@@ -99,12 +93,12 @@ func (m *Migrator) UpdateMovers(ctx context.Context, running *sync.WaitGroup) {
 		if m.movers[local] == nil {
 			moveContext, cancel := context.WithCancel(ctx)
 			m.movers[local] = cancel
-			running.Go(func() { m.moveDepartingSlots(moveContext, local) })
+			running.Go(func() { m.moveDepartingSlots(moveContext, ctx, local) })
 		}
 	}
 }
 
-func (m *Migrator) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
+func (m *Migrator) moveDepartingSlots(ctx, nodeContext context.Context, source *partition.Partition) {
 	watchdog := source.StartWatchdog("handover", slotMigrationTimeout)
 	// A blocked attempt outlives ctx, and must not end a later term of this coordinator.
 	context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })
@@ -113,7 +107,9 @@ func (m *Migrator) moveDepartingSlots(ctx context.Context, source *partition.Par
 		watchdog.RecordProgress()
 		ownership, err := source.GetOwnership(ctx)
 		if err == nil && len(ownership.Departing) > 0 && (!ownership.RestorePhase.IsRestoring() || len(ownership.GetFencedSlots()) > 0) {
-			if err = m.moveBatch(ctx, source, ownership); err == nil {
+			limits := migration.GetLimits(m.Views.ClusterVersion.Get())
+			attempt := mover{Migrator: m, source: source, ownership: ownership, limits: limits, watchdog: watchdog, nodeContext: nodeContext}
+			if err = attempt.moveSlots(ctx); err == nil {
 				watchdog.RecordAttempt(true)
 				continue
 			}
@@ -124,179 +120,6 @@ func (m *Migrator) moveDepartingSlots(ctx context.Context, source *partition.Par
 		}
 		_ = timer.SleepFor(ctx, RetryDelay) // The loop checks ctx.
 	}
-}
-
-// moveBatch hands over the fenced slots or, if there are none, the next departing ones.
-func (m *Migrator) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
-	batch := ownership.GetFencedSlots()
-	isFenced := len(batch) > 0
-	var err error
-	if isFenced {
-		err = source.WaitUntilFenced(ctx, ownership.Revision, batch)
-	} else {
-		// The retirement of a partition must be able to see a departure before it starts. The end of the last batch need not be settled.
-		err = source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
-			return settled.Revision >= ownership.Revision || settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
-		})
-	}
-	if err != nil {
-		return err
-	}
-	snapshot, err := source.OpenView(ctx, statemachine.ViewOptions{})
-	if err != nil {
-		return err
-	}
-	defer snapshot.Close()
-	var summary *migration.Summary
-	if isFenced {
-		summary = migration.SummarizeRows(watchScans(ctx, snapshot), batch, rand.Uint64())
-	} else {
-		batch = migration.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
-	}
-	destination, callTime := batch[0].Owner, m.Monitor.ReadInterval()
-	cleared, err := slotowner.CallMethod[*clearedSlots](ctx, m.Calls, methodClearSlots, slotowner.Arguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
-	switch {
-	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, view.ErrNoPartition)):
-		m.Logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
-		return abandonDepartures(ctx, source, destination)
-	case err != nil:
-		return err
-	case cleared != nil && isFenced:
-		err = m.resumeImport(ctx, source, snapshot, cleared)
-	case cleared != nil:
-		if err = checkSameClusterTime(callTime, order.Interval{Earliest: cleared.Earliest, Latest: cleared.Latest}, m.Monitor.ReadInterval()); err == nil {
-			err = m.importSlots(ctx, source, cleared.Step)
-		}
-	case !isFenced:
-		err = errOwnershipChanged
-	}
-	if err != nil {
-		return err
-	}
-	return m.finishBatch(ctx, source, slotowner.Arguments{Partition: ownership.Self, Slots: batch})
-}
-
-// importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
-func (m *Migrator) importSlots(ctx context.Context, source *partition.Partition, step command.SlotMigrationStep) error {
-	snapshot, err := source.OpenView(ctx, statemachine.ViewOptions{TrackedSlots: step.Slots})
-	if err != nil {
-		return err
-	}
-	defer func() { snapshot.Close() }()
-	writer, start := m.newImportWriter(ctx, source, snapshot, step), time.Now()
-	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
-		return err
-	}
-	for passCount, isFenced := 1, false; !isFenced; passCount++ {
-		if err := writer.Flush(ctx); err != nil {
-			return err
-		}
-		if err := source.WaitUntilUnblocked(ctx, step.Slots); err != nil { // A fence would extend the outage of some keys to all slots.
-			return err
-		}
-		if isFenced = time.Since(start) < maxFinalPassTime || passCount == maxCopyPasses; isFenced {
-			if err := fenceSlots(ctx, source, step.Slots); err != nil {
-				return err
-			}
-		}
-		start = time.Now()
-		newer, err := source.OpenView(ctx, statemachine.ViewOptions{TrackedSlots: step.Slots, Previous: snapshot})
-		if err != nil {
-			return err
-		}
-		err = writeChanges(ctx, writer, snapshot, newer)
-		snapshot.Close()
-		if snapshot = newer; err != nil {
-			return err
-		}
-	}
-	return m.finishImport(ctx, writer, start)
-}
-
-// writeChanges reads only the rows that older has seen change, so that the pause of a slot does not grow with its keys or tokens.
-func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *statemachine.Snapshot) error {
-	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
-	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
-		olderRows, newerRows = rowformat.SelectRecords(olderRows, changedKeys), rowformat.SelectRecords(newerRows, changedKeys)
-		if err := writer.WriteRows(ctx, older.ListChangedTokens()); err != nil {
-			return err
-		}
-	}
-	return writer.WriteDifference(ctx, olderRows, newerRows)
-}
-
-// resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
-func (m *Migrator) resumeImport(ctx context.Context, source *partition.Partition, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
-	writer, start := m.newImportWriter(ctx, source, snapshot, cleared.Step), time.Now()
-	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
-		return err
-	}
-	return m.finishImport(ctx, writer, start)
-}
-
-// finishImport sends the step that lets the destination serve the slots. Their last pass began at passStart.
-func (m *Migrator) finishImport(ctx context.Context, writer *migration.Writer, passStart time.Time) error {
-	err := writer.Finish(ctx, command.SlotImported)
-	if slots := writer.GetLastStep().Slots; err == nil {
-		m.Logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
-			"slot_count", slots.CountSlots(), "final_pass_time", time.Since(passStart))
-	}
-	return err
-}
-
-// fenceSlots returns once the source's last checkpoint has the final rows of batch (rule 11).
-func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.Table) error {
-	changed, err := source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
-		fenced := o.GetFencedSlots()
-		switch {
-		case slices.Equal(fenced, batch):
-			return false, nil
-		case len(fenced) > 0 || !o.HasDepartures(batch):
-			return false, errOwnershipChanged
-		case o.RestorePhase.IsRestoring() || o.IsRestoreUnknown:
-			return false, errRestoring
-		}
-		o.Table = o.Table.Merge(batch)
-		return true, nil
-	})
-	if err != nil {
-		return err
-	}
-	return source.WaitUntilFenced(ctx, changed.Revision, batch)
-}
-
-// finishBatch follows the import of batch.Slots. batch.Partition is their source.
-func (m *Migrator) finishBatch(ctx context.Context, source *partition.Partition, batch slotowner.Arguments) error {
-	adopted := make(chan error, 1)
-	go func() {
-		_, err := slotowner.CallMethod[struct{}](ctx, m.Calls, methodAdoptSlots, slotowner.Arguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
-		adopted <- err
-	}()
-	cleared, err := m.clearSlots(ctx, source, batch)
-	if cleared != nil {
-		err = m.newRowWriter(ctx, batch.Partition, cleared.Step).Finish(ctx, command.SlotPurged)
-	}
-	if err = errors.Join(err, <-adopted); err != nil {
-		return err
-	}
-	_, err = source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
-		if !o.HasDepartures(batch.Slots) {
-			return false, nil
-		}
-		o.Departing = o.Departing.SelectSlots(func(slot slotmap.Run) bool { return !batch.Slots.HasRun(slot) })
-		return true, nil
-	})
-	return err
-}
-
-func abandonDepartures(ctx context.Context, source *partition.Partition, destination placement.PartitionID) error {
-	_, err := source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
-		remaining := o.Departing.SelectSlots(func(slot slotmap.Run) bool { return slot.Owner != destination || o.Table.HasRun(slot) })
-		isChanged := !slices.Equal(remaining, o.Departing)
-		o.Departing = remaining
-		return isChanged, nil
-	})
-	return err
 }
 
 // clearedSlots is the result of clearSlots.
@@ -310,21 +133,44 @@ type clearedSlots struct {
 	Latest   order.Timestamp `json:"latest"`
 }
 
-// clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
-// the buckets that match a summary. It returns nil if an earlier attempt has finished.
-func (m *Migrator) clearSlots(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (*clearedSlots, error) {
-	if len(arguments.Slots) == 0 {
-		return nil, fmt.Errorf("%w: no slots to clear", admin.ErrInvalid)
-	}
+// startAttempt starts an attempt at the local replica, on those of the slots on which none has finished, and passes a barrier.
+// The writer is nil if there is no such slot or, with IsImport, if there is any other.
+func (m *Migrator) startAttempt(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (*migration.Writer, *slotmap.Ownership, error) {
 	if _, err := local.GetOwnership(ctx); err != nil { // A replica that does not serve could not finish.
-		return nil, err
+		return nil, nil, err
 	}
-	writer := m.newRowWriter(ctx, arguments.Partition, command.SlotMigrationStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
-	if isStarted, err := writer.Start(ctx); !isStarted {
-		return nil, err
+	for slots := arguments.Slots; len(slots) > 0; {
+		writer := m.newRowWriter(ctx, arguments.Partition, command.SlotMigrationStep{Slots: slots, Attempt: rand.Uint64() | 1})
+		isStarted, err := writer.Start(ctx)
+		if err != nil || !isStarted && arguments.IsImport {
+			return nil, nil, err
+		}
+		ownership, err := slotowner.ReadLocalOwnership(ctx, local, arguments)
+		if err != nil {
+			return nil, nil, err
+		} else if isStarted {
+			return writer, ownership, nil
+		}
+		// Step 0 is refused if any slot is finished, and the slots may be of several batches (rule 12).
+		err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
+			slots = command.SelectUnfinishedSlots(snapshot, slots)
+			return nil
+		})
+		if err != nil {
+			return nil, nil, err
+		}
 	}
-	ownership, err := slotowner.ReadLocalOwnership(ctx, local, arguments)
-	if err != nil {
+	return nil, nil, nil
+}
+
+// clearSlots calls startAttempt, and deletes the rows that the partition has of the attempt's slots, other than
+// the buckets that match a summary. It returns nil if no attempt has started.
+func (m *Migrator) clearSlots(ctx context.Context, local *partition.Partition, arguments slotowner.Arguments) (*clearedSlots, error) {
+	if len(arguments.Slots) == 0 || arguments.Summary != nil && len(arguments.Summary.Digests) == 0 {
+		return nil, fmt.Errorf("%w: no slots to clear, or a summary without buckets", admin.ErrInvalid)
+	}
+	writer, ownership, err := m.startAttempt(ctx, local, arguments)
+	if writer == nil {
 		return nil, err
 	}
 	if ownership.IsClosed && arguments.IsImport {
@@ -334,10 +180,10 @@ func (m *Migrator) clearSlots(ctx context.Context, local *partition.Partition, a
 	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
 		rows := watchScans(ctx, snapshot)
 		if arguments.Summary == nil {
-			return writer.WriteDifference(ctx, rows, nil)
+			return writer.WritePaced(ctx, m.limitToLinks(new(migration.Pacer)), rows, nil)
 		}
-		buckets = arguments.Summary.FindDifferences(rows, arguments.Slots)
-		return writer.WriteBuckets(ctx, rows, nil, buckets)
+		buckets = arguments.Summary.FindDifferences(rows, writer.GetLastStep().Slots)
+		return writer.WriteBuckets(ctx, arguments.Summary, rows, nil, buckets)
 	})
 	if err == nil {
 		err = writer.Flush(ctx)
@@ -359,6 +205,15 @@ func (m *Migrator) newRowWriter(ctx context.Context, target placement.PartitionI
 		partition.GetProgressCallback(ctx)()
 		m.Router.SubmitTo(target, session, operation, done)
 	})
+}
+
+// limitToLinks returns pacer, with a rate that leaves a third of the longest link's replication window to clients' writes.
+func (m *Migrator) limitToLinks(pacer *migration.Pacer) *migration.Pacer {
+	const acknowledgementDelay = 25 * time.Millisecond
+	roundTrips, _, _ := m.Monitor.GetRoundTrips()
+	longest, windowBytes := slices.Max(slices.Concat(roundTrips...)), replica.NewLimits(m.Views.GetCluster().StatusInterval).WindowBytes
+	pacer.MaxByteRate = float64(windowBytes) * 2 / 3 / (longest + acknowledgementDelay).Seconds()
+	return pacer
 }
 
 // newImportWriter returns the writer that copies the slots of last from snapshot, or from a later one of source.

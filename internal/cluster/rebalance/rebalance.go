@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/migration"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slothints"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
@@ -22,12 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
-const (
-	methodPlanDepartures rpc.Method = "plan-departures"
-
-	// maxFencedSlots is divided among the sources. It bounds the slots that are paused at one time.
-	maxFencedSlots = 256
-)
+const methodPlanDepartures rpc.Method = "plan-departures"
 
 // Dependencies are the parts of a node that the Planner uses.
 type Dependencies struct {
@@ -100,7 +96,7 @@ func (p *Planner) AdvanceRebalancing(ctx context.Context, current *membership.Me
 	return remaining, rpc.RunForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
 		_, err := slotowner.CallMethod[struct{}](ctx, p.Calls, methodPlanDepartures, slotowner.Arguments{
 			Partition: source, Slots: departures[source], Membership: current.Version, Revision: owners[source].Revision,
-			BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
+			BatchSize: uint16(max(1, migration.GetLimits(p.Views.ClusterVersion.Get()).FencedSlotCount/len(departures))),
 		})
 		return err
 	})

@@ -119,6 +119,20 @@ func (t Table) SelectOwner(owner PartitionID) Table {
 	return slices.DeleteFunc(slices.Clone(t), func(run Run) bool { return run.Owner != owner })
 }
 
+// SplitByOwner returns the runs of each owner, in the order of their first slots.
+func (t Table) SplitByOwner() (tables []Table) {
+	for len(t) > 0 {
+		tables = append(tables, t.SelectOwner(t[0].Owner))
+		t = t.Subtract(tables[len(tables)-1])
+	}
+	return tables
+}
+
+// Subtract returns t without the slots that other has at the same version.
+func (t Table) Subtract(other Table) Table {
+	return t.SelectSlots(func(slot Run) bool { return other.FindRun(slot.First).Version != slot.Version })
+}
+
 // Supersedes reports whether t has a higher version than other for one of other's slots.
 func (t Table) Supersedes(other Table) bool {
 	for _, claimed := range other {

@@ -88,6 +88,15 @@ func SelectRecords(scanner RowScanner, sortedKeys []string) ScanFunc {
 	}
 }
 
+// OmitCompactTokens returns a scanner for ScanRows that has no row of kind RowCompactToken.
+func OmitCompactTokens(scanner RowScanner) ScanFunc {
+	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		if from[0] != RowCompactToken {
+			scanner.Scan(from, to, visit)
+		}
+	}
+}
+
 // FindFirstRow returns the first storage key in [from, to), or nil.
 func FindFirstRow(scanner RowScanner, from, to []byte) (first []byte) {
 	scanner.Scan(from, to, func(storageKey, _ []byte) bool {

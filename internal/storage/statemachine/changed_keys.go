@@ -9,13 +9,19 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// tokenEntryBytes is about the memory of an entry of changedTokens, without its key and value.
-const tokenEntryBytes = 64
+const (
+	// rowEntryBytes is about the memory of an entry of changedRows, without its key and value.
+	rowEntryBytes = 64
+	// maxTrackedValueBytes bounds the records whose new value is kept. Reading a longer one from both snapshots
+	// costs a seek in each layer, and allows a delta.
+	maxTrackedValueBytes = 320
+)
 
 // startTracking returns the queue of a snapshot with ViewOptions.TrackedSlots.
 func (m *Machine) startTracking(slots slotmap.Table) *changeQueue {
-	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedTokens: map[string][]byte{}}
-	m.trackedChanges.Store(changes)
+	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedRows: map[string][]byte{}}
+	m.omitTrackedSlots(nil) // It forgets the queues that have ended.
+	m.trackedChanges.Store(changes, nil)
 	return changes
 }
 
@@ -27,24 +33,24 @@ func (m *Machine) endTracking(previous *Snapshot) {
 	}
 }
 
-// omitTrackedSlots returns slots without those that the latest tracked snapshot still tracks. Any goroutine may call it.
+// omitTrackedSlots returns slots without those that a snapshot still tracks. Any goroutine may call it.
 func (m *Machine) omitTrackedSlots(slots slotmap.Table) slotmap.Table {
-	q := m.trackedChanges.Load()
-	if q == nil {
-		return slots
+	for key := range m.trackedChanges.Range {
+		q := key.(*changeQueue)
+		q.mutex.Lock()
+		isTracking := q.err == nil
+		q.mutex.Unlock()
+		if isTracking {
+			slots = slots.SelectSlots(func(slot slotmap.Run) bool { return q.trackedSlots.FindRun(slot.First).Version == 0 })
+		} else {
+			m.trackedChanges.Delete(q)
+		}
 	}
-	q.mutex.Lock()
-	isTracking := q.err == nil
-	q.mutex.Unlock()
-	if !isTracking {
-		m.trackedChanges.CompareAndSwap(q, nil)
-		return slots
-	}
-	return slots.SelectSlots(func(slot slotmap.Run) bool { return q.trackedSlots.FindRun(slot.First).Version == 0 })
+	return slots
 }
 
-// ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in the snapshot's
-// successor. isComplete is false if the tracking has ended before that, as it does after 64 MiB of keys and tokens.
+// ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in the snapshot's successor, other than
+// those of ListChangedRows. isComplete is false if the tracking has ended before that, as it does after 64 MiB of keys and rows.
 func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 	q := s.changes
 	q.mutex.Lock()
@@ -54,30 +60,38 @@ func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 	return storageKeys, isComplete
 }
 
-// ListChangedTokens returns, sorted, the tracked tokens that were written or deleted, as they are in the snapshot's successor.
-// It is complete if ListChangedKeys is. It has their values because a point scan of the token table reads every run.
+// ListChangedRows returns, sorted, the tracked tokens and short records that were written or deleted, as they are in the snapshot's
+// successor. It is complete if ListChangedKeys is. It has the values of all tokens because a point scan of the token table reads every run.
 // No token has two records.
-func (s *Snapshot) ListChangedTokens() (rows []rowformat.Row) {
+func (s *Snapshot) ListChangedRows() (rows []rowformat.Row) {
 	q := s.changes
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, storageKey := range slices.Sorted(maps.Keys(q.changedTokens)) {
-		rows = append(rows, rowformat.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
+	for _, storageKey := range slices.Sorted(maps.Keys(q.changedRows)) {
+		rows = append(rows, rowformat.Row{StorageKey: []byte(storageKey), Value: q.changedRows[storageKey]})
 	}
 	return rowformat.OmitSupersededTokens(rows)
 }
 
-// addKeysLocked returns the bytes of the keys and tokens of b that it has added.
+// addKeysLocked returns the bytes by which the keys and rows of b have grown the queue.
 func (q *changeQueue) addKeysLocked(b changeBatch) (byteCount int) {
 	for _, write := range b.writes {
-		if rowformat.IsRecordOfSlots(write.Key, q.trackedSlots) && !q.changedKeys[write.Key] {
+		isRecord := rowformat.IsRecordOfSlots(write.Key, q.trackedSlots)
+		switch {
+		case !isRecord && !rowformat.IsTokenOfSlots(write.Key, q.trackedSlots), q.changedKeys[write.Key]:
+		case isRecord && len(write.Value) > maxTrackedValueBytes:
+			delete(q.changedRows, write.Key)
 			q.changedKeys[strings.Clone(write.Key)], byteCount = true, byteCount+len(write.Key)
-		} else if rowformat.IsTokenOfSlots(write.Key, q.trackedSlots) {
+		default:
 			var value []byte
 			if !write.IsDeleted {
 				value = slices.Clone(write.Value)
 			}
-			q.changedTokens[strings.Clone(write.Key)], byteCount = value, byteCount+len(write.Key)+len(value)+tokenEntryBytes
+			previous, isListed := q.changedRows[write.Key]
+			if !isListed {
+				byteCount += len(write.Key) + rowEntryBytes
+			}
+			q.changedRows[strings.Clone(write.Key)], byteCount = value, byteCount+len(value)-len(previous)
 		}
 	}
 	return byteCount

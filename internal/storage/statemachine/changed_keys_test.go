@@ -3,6 +3,7 @@ package statemachine
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/formats"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
+	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -34,6 +36,10 @@ func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot
 	}
 }
 
+func listChangedTokens(snapshot *Snapshot) []rowformat.Row {
+	return slices.DeleteFunc(snapshot.ListChangedRows(), func(row rowformat.Row) bool { return row.StorageKey[0] == rowformat.RowRecord })
+}
+
 func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
 	slot := slotmap.GetSlot([]byte("show"))
 	runAndTakeSnapshot := newTrackedSource(t, slot)
@@ -50,7 +56,7 @@ func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
 	older := runAndTakeSnapshot("ONCE a INCR show")
 	newer := runAndTakeSnapshot("ONCE a INCR show", "ONCE b INCR show", "ONCE c INCR show", "ONCE d INCR other")
 	runAndTakeSnapshot("ONCE e INCR show")
-	copied, changed := scanTokens(older), older.ListChangedTokens()
+	copied, changed := scanTokens(older), listChangedTokens(older)
 	for _, row := range changed {
 		copied[string(row.StorageKey)] = string(row.Value)
 	}
@@ -82,7 +88,7 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	executeAt(26*time.Hour, raise)
 	executeAt(2*time.Hour, compileLine(t, "ONCE reused INCR show"))
 	takeSnapshot(older)
-	if changed := older.ListChangedTokens(); len(changed) != 1 || rowformat.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
+	if changed := listChangedTokens(older); len(changed) != 1 || rowformat.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
 		t.Errorf("the changed tokens are %q; expected only the record of the second write", changed)
 	}
 }
@@ -90,24 +96,44 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
 	slot := slotmap.GetSlot([]byte("show"))
 	runAndTakeSnapshot := newTrackedSource(t, slot)
-	older := runAndTakeSnapshot("MSET {show}a 1 {show}b 1 {show}c 1")
-	newer := runAndTakeSnapshot("INCR {show}a", "DEL {show}b", "SET {show}d 1", "SET {other}e 1")
+	long := strings.Repeat("v", 2*maxTrackedValueBytes)
+	older := runAndTakeSnapshot("MSET {show}a 1 {show}b 1 {show}c 1 {show}long " + long)
+	newer := runAndTakeSnapshot("INCR {show}a", "DEL {show}b", "SET {show}d 1", "SET {other}e 1", "APPEND {show}long v")
 	changedKeys, isComplete := older.ListChangedKeys()
-	if len(changedKeys) != 3 || !isComplete {
-		t.Fatalf("the changed keys are %q and isComplete is %t, expected three and true", changedKeys, isComplete)
+	if changedRows := older.ListChangedRows(); len(changedKeys) != 1 || len(changedRows) != 3 || !isComplete {
+		t.Fatalf("the changed keys are %q, the rows are %q and isComplete is %t, expected one, three and true", changedKeys, changedRows, isComplete)
 	}
-	for snapshot, expected := range map[*Snapshot]string{older: "ab", newer: "ad"} {
-		var suffixes []byte
-		rowformat.ScanRows(rowformat.SelectRecords(snapshot, changedKeys), slot, slot, func(row rowformat.Row) bool {
-			suffixes = append(suffixes, row.StorageKey[len(row.StorageKey)-1])
+	scanRows := func(scanner rowformat.RowScanner, rows map[string]string) map[string]string {
+		rowformat.ScanRows(scanner, slot, slot, func(row rowformat.Row) bool {
+			rows[string(row.StorageKey)] = string(row.Value)
 			return true
 		})
-		if slices.Sort(suffixes); string(suffixes) != expected {
-			t.Errorf("the selected records end in %q, expected %q", suffixes, expected)
+		return rows
+	}
+	copied := scanRows(rowformat.SelectRecords(newer, changedKeys), scanRows(older, map[string]string{}))
+	for _, row := range older.ListChangedRows() {
+		if copied[string(row.StorageKey)] = string(row.Value); row.Value == nil {
+			delete(copied, string(row.StorageKey))
 		}
+	}
+	if expected := scanRows(newer, map[string]string{}); !maps.Equal(copied, expected) {
+		t.Errorf("the changes give the rows %q, expected %q", copied, expected)
 	}
 	older.changes.failQueue(errRowsReplaced)
 	if _, isComplete := older.ListChangedKeys(); isComplete {
 		t.Error("the list counts as complete after its tracking has ended")
+	}
+}
+
+func TestRecordThatChangesItsLengthIsListedOnce(t *testing.T) {
+	key := string(rowformat.AppendRecordKey(nil, []byte("show"), order.HashKey([]byte("show"))))
+	for _, lengths := range [][]int{{1, 2 * maxTrackedValueBytes}, {2 * maxTrackedValueBytes, 1}} {
+		snapshot := &Snapshot{changes: new(Machine).startTracking(allSlots)}
+		for _, length := range lengths {
+			snapshot.changes.addBatch(changeBatch{writes: []store.Write{{Key: key, Value: make([]byte, length)}}})
+		}
+		if changedKeys, _ := snapshot.ListChangedKeys(); len(changedKeys) != 1 || len(snapshot.ListChangedRows()) > 0 {
+			t.Errorf("the lengths %v give the keys %q and the rows %q, expected only the key", lengths, changedKeys, snapshot.ListChangedRows())
+		}
 	}
 }

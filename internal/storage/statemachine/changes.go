@@ -53,12 +53,12 @@ type changeQueue struct {
 	mutex     sync.Mutex
 	spill     changeSpill
 	batches   []changeBatch
-	byteCount int   // of batches, or of changedKeys and changedTokens
+	byteCount int   // of batches, or of changedKeys and changedRows
 	err       error // once set, the queue lacks a batch and accepts no more
-	// With trackedSlots, the queue keeps the keys of their changed records, and their changed tokens, instead of batches.
-	trackedSlots  slotmap.Table
-	changedKeys   map[string]bool
-	changedTokens map[string][]byte // nil for a deleted one
+	// With trackedSlots, the queue keeps the keys of their changed long records, and their other changed rows, instead of batches.
+	trackedSlots slotmap.Table
+	changedKeys  map[string]bool
+	changedRows  map[string][]byte // nil for a deleted one
 }
 
 // addBatch reports whether the queue still accepts batches.

@@ -16,7 +16,7 @@ type segmentBatch struct {
 // Apply applies writes, which are sorted and have distinct keys, and returns the writes to the manifest.
 // It retains no memory of its argument. It reads a file only for a key that exists.
 func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
-	batches := map[int64]*segmentBatch{}
+	batches, blocks := map[int64]*segmentBatch{}, blockCache{}
 	// addWrite adds write to the segment of the token whose record is value.
 	addWrite := func(write *Write, value []byte) (end int64) {
 		token := rowformat.DecodeTokenLifetime(value)
@@ -33,7 +33,7 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 		write := &writes[index]
 		var previous []byte
 		if !write.IsInsertion {
-			if previous, err = t.Get(write.GetKey()); err != nil {
+			if previous, err = t.findValue(write.GetKey(), true, blocks); err != nil {
 				return nil, err
 			}
 		}

@@ -181,12 +181,30 @@ func splitRecord(block []byte) (key, value, rest []byte) {
 	return key, value, decoder.GetBytes()
 }
 
+// blockCache has the block that was last read from each run's file, which lookups in key order need again. A nil one keeps none.
+type blockCache map[*run]cachedBlock
+
+type cachedBlock struct {
+	index int
+	data  []byte
+}
+
+func (c blockCache) readBlock(r *run, index int) (data []byte, err error) {
+	if cached, isCached := c[r]; isCached && cached.index == index {
+		return cached.data, nil
+	}
+	if data, err = r.readBlock(index, new([]byte)); err == nil && c != nil && len(data) <= 2*targetBlockSize {
+		c[r] = cachedBlock{index, data}
+	}
+	return data, err
+}
+
 // findRecord returns a value that the caller must not modify.
-func (r *run) findRecord(key []byte) (value []byte, isFound bool, err error) {
-	var buffer, storedKey []byte
+func (r *run) findRecord(key []byte, blocks blockCache) (value []byte, isFound bool, err error) {
+	var storedKey []byte
 	prefix := getPrefix(key)
 	for blockIndex, endIndex := r.findBlocks(prefix, prefix); blockIndex < endIndex; blockIndex++ {
-		block, err := r.readBlock(blockIndex, &buffer)
+		block, err := blocks.readBlock(r, blockIndex)
 		if err != nil {
 			return nil, false, err
 		}

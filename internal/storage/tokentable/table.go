@@ -117,16 +117,16 @@ func (t *Table) PrefetchRows(rows []*rowkey.Lookup) {
 
 // GetResident is Get without I/O. If isKnown is false, the caller must use Get.
 func (t *Table) GetResident(key []byte) (value []byte, isKnown bool) {
-	value, err := t.findValue(key, false)
+	value, err := t.findValue(key, false, nil)
 	return value, err == nil
 }
 
 // Get returns the value of key, which the caller must not modify, or nil if it is absent.
-func (t *Table) Get(key []byte) ([]byte, error) { return t.findValue(key, true) }
+func (t *Table) Get(key []byte) ([]byte, error) { return t.findValue(key, true, nil) }
 
 var errNotResident = errors.New("the key may be in a file")
 
-func (t *Table) findValue(key []byte, canReadFile bool) ([]byte, error) {
+func (t *Table) findValue(key []byte, canReadFile bool, blocks blockCache) ([]byte, error) {
 	numbers, err := t.index.findGroups(xxhash.Sum64(key), canReadFile)
 	if err != nil || len(numbers) == 0 {
 		return nil, err
@@ -142,7 +142,7 @@ func (t *Table) findValue(key []byte, canReadFile bool) ([]byte, error) {
 		if r.data == nil && !canReadFile {
 			return nil, errNotResident
 		}
-		value, isFound, err := r.findRecord(key)
+		value, isFound, err := r.findRecord(key, blocks)
 		if err != nil || len(value) > 0 {
 			return value, err
 		}

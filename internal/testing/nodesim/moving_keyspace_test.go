@@ -3,7 +3,6 @@
 package nodesim
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -39,23 +37,26 @@ func runOnThreeSites(t *testing.T, roundTrips [][]time.Duration, body func(*test
 	})
 }
 
-// runDuringSlotMove moves slots to partition 1, from slot 0 upward, and starts sendCommand once an interval for duration.
-// It requires that at least minSlotCount slots have moved by then.
+// runDuringSlotMove moves all slots to partition 1, from slot 0 upward, and then back and forth. It starts sendCommand once an
+// interval for duration, and requires that at least minSlotCount slots have moved by then.
 func (p procedure) runDuringSlotMove(duration, interval time.Duration, minSlotCount int, sendCommand func(m *Machine, index int)) {
-	client := p.Sites[0][0].GetAdminClient()
-	p.waitForSuccess(func(ctx context.Context) error {
-		_, err := client.AdvanceRebalancing(ctx, admin.RebalanceRequest{Partitions: []slotmap.PartitionID{1}})
-		return err
-	})
+	destination, movedCount := slotmap.PartitionID(1), 0
+	remainingCount := p.planSlotMove(p.Sites[0][0], destination)
 	var running sync.WaitGroup
-	for index := range int(duration / interval) {
-		running.Go(func() { sendCommand(p.Sites[index%len(p.Sites)][0], index) })
-		time.Sleep(interval)
+	running.Go(func() {
+		for index := range int(duration / interval) {
+			running.Go(func() { sendCommand(p.Sites[index%len(p.Sites)][0], index) })
+			time.Sleep(interval)
+		}
+	})
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Second) {
+		previousCount := remainingCount
+		remainingCount = p.planSlotMove(p.Sites[0][0], destination)
+		if movedCount += max(previousCount-remainingCount, 0); remainingCount == 0 {
+			destination = 1 - destination
+		}
 	}
-	running.Wait()
-	slots, err := client.GetSlots(p.t.Context())
-	testutil.RequireNoError(p.t, err)
-	if movedCount := slots.Partitions[1].Owned.CountSlots() - slotmap.SlotCount/2; movedCount < minSlotCount {
+	if running.Wait(); movedCount < minSlotCount {
 		p.t.Fatalf("%d slots have moved, expected at least %d", movedCount, minSlotCount)
 	}
 }

@@ -117,6 +117,7 @@ func TestResolveAbortsNoDroppedTokenOfAMovedSlotAfterRebootWithClocksAhead(t *te
 			p.waitForReply(m, "OK", "ONCE", fmt.Sprint("token", index), "SET", key, "sold")
 			time.Sleep(stepSettlingDuration / 2)
 		}
+		time.Sleep(time.Minute) // All tokens are dropped, so only the horizon moves.
 		change := p.buildChange()
 		change.Target.PartitionCount = 1
 		_, err := change.Run(t.Context())
