@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
@@ -82,7 +83,7 @@ func TestPipelinesStayOrderedWhileBatchesRunBesideTheLoop(t *testing.T) {
 	round, offloadedRoundCount := 0, 0
 	testutil.WaitUntil(t, "the executor has run a batch in 10 rounds", func() bool {
 		var running sync.WaitGroup
-		roundStart := replicas[0].readClock().Monotonic
+		roundStart := time.Since(replicas[0].start)
 		for index := range sessions {
 			s := &sessions[index]
 			running.Go(func() {
