@@ -53,6 +53,10 @@ tokens for 40 s, and one share. The figures include the batching interval, which
 All seven served after 7.5 s. That run ended before `verify` did. Three sites, one of them 06045ccd, had equal digests after `booking.json` with evictions and a `kill -9` under load.
 Fourteen power losses of three nodes under load, some within a flush and two after a failed sync, lost no acknowledged write and left equal digests.
 
+**The peaks of 200,000 writes/s, and 150,000 on one show, are not shown.** One run of 76b91840 and the larger filter, on another such machine, answered 25,000 of 150,000 writes a second,
+and 33,000 on one show. Each node used 1 to 1.8 cores, and refused the rest. No other build ran beside it. The machine was slow, since one share took 1.32 floors there, and the run preceded
+the window's tolerance of bursts (0235f5ef). I did not find the cause. In the replay the executor takes 5 µs a write of `booking.json`, which bounds one partition near 200,000 before its reads.
+
 ## Without gain
 
 - **Prefetching ahead of appends** to layers in memory and to the journal: 438 against 454 ns, and 492 against 489.
