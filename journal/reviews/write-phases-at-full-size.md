@@ -8,6 +8,7 @@ One machine cannot carry the full load, and has neither tunnels nor stolen time.
 2. Does the new flow control collapse at twice the load or with carts, as its prototype did? Three nodes a site at three fifths of the load give each machine the same work, and carts still cross partitions.
 3. With early verdicts and the longer batching interval, does that cluster carry a tenth of carts?
 4. What do those changes give at full size, run alternately with 06045ccd three times?
+5. With relayed verdicts, cheaper carts and calmer redirection, is a tenth of carts carried for 100 s, and which phase is then the longest? Smaller clusters hid the coupling through starved machines.
 
 ## 06045ccd
 
