@@ -22,9 +22,12 @@ const (
 func (g *generation) boundUnflushedBatches() {
 	batchCount, byteCount := g.measureUnflushedBatches()
 	fillRatio := max(float64(batchCount)/maxUnflushedCount, float64(byteCount)/float64(g.store.options.Cache.getUnflushedLimit()))
-	if fillRatio >= 1 {
+	if fillRatio < 0.5 {
+		return
+	}
+	if g.flushPacer.endPacing(); fillRatio >= 1 {
 		g.flushMutex.Lock()
-	} else if fillRatio < 0.5 || !g.flushMutex.TryLock() {
+	} else if !g.flushMutex.TryLock() {
 		return
 	}
 	g.referenceCount.Add(1)
@@ -55,9 +58,10 @@ func (g *generation) flushBatchesLocked() error {
 	writer := g.files.NewWriter(true)
 	defer writer.Close()
 	var err error
+	g.flushPacer.stepStartTime = time.Now()
 	merger := sortedrun.NewMerger(layers, nil, nil)
 	for err == nil && merger.Advance() {
-		if merger.Row.HasEffect() {
+		if g.flushPacer.countRow(); merger.Row.HasEffect() {
 			err = writer.AddRow(&merger.Row)
 		}
 	}
@@ -95,6 +99,8 @@ func (s *fileStore) Flush() bool {
 	}
 	defer g.releaseReference()
 	g.memory.Clear() // No batch has needed these chunks since the last flush.
+	g.flushPacer.startPacing(time.Now())
+	defer g.flushPacer.endPacing()
 	s.stopOnError(g.flushBatches())
 	s.chargeFileIndexes(g)
 	return true

@@ -38,6 +38,7 @@ type generation struct {
 
 	// flushMutex is held to add a layer in files. It is locked before the store's writeMutex and stateMutex.
 	flushMutex sync.Mutex
+	flushPacer flushPacer
 	// viewMutex is locked last. A change of the layers in files also needs stateMutex.
 	viewMutex sync.Mutex
 	view      *view

@@ -17,6 +17,7 @@ func (s *TokenStore) ApplyStreamed(writes []Write, header []byte, buildValue fun
 func (s *fileStore) streamBatch(writes []Write, header []byte, buildValue func(Write) []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
+	g.flushPacer.endPacing()
 	g.flushMutex.Lock()
 	defer g.flushMutex.Unlock()
 	s.stopOnError(g.flushBatchesLocked())
