@@ -9,6 +9,7 @@ One machine cannot carry the full load, and has neither tunnels nor stolen time.
 3. With early verdicts and the longer batching interval, does that cluster carry a tenth of carts?
 4. What do those changes give at full size, run alternately with 06045ccd three times?
 5. With relayed verdicts, cheaper carts and calmer redirection, is a tenth of carts carried for 100 s, and which phase is then the longest? Smaller clusters hid the coupling through starved machines.
+6. Does a window that ignores bursts carry it, and does a paced flush remove the bursts? Each flush takes a random variant. Would far higher targets for the delay carry more?
 
 ## 06045ccd
 
