@@ -49,7 +49,8 @@ and each run places the shows differently. So only differences above about 0.05 
 That load has 150 pieces a second at a node, and the machines have 2,000, so the old queries kept up. With 900 and the relay as the only change, the wait for order at the healthy replicas of those four sites fell from 26 to 75 ms to 12 to 69.
 
 **Relays gain nothing against stalls of 20 ms,** which are shorter than the path from another site. With 900 pieces a second, that wait was 26 and 32 ms without the early subscription, and 30 and 34 with it, in two seeds.
-With stalls of 60 ms it was 40 before the relays, and 32 with them. On 35 machines, before an overload began, it was 9 to 55 ms at replicas without a backlog, and a node took 200 to 2,000 inputs a second from its peers.
+With 1,450 pieces a second, single runs were worse after the changes: 1.83 and 1.86 floors against 1.68. In the first, a node that stalls for half of the time had 50% more work by the placement, and fell seconds behind. I did not repeat them with equal placement.
+With stalls of 60 ms that wait was 40 before the relays, and 32 with them. On 35 machines, before an overload began, it was 9 to 55 ms at replicas without a backlog, and a node took 200 to 2,000 inputs a second from its peers.
 
 ## Provisional verdicts
 

@@ -73,7 +73,7 @@ A first rule compared tombstones with the lowest lower end. By estimate that wou
 
 | Gap | What stands in the way | Next step |
 | --- | --- | --- |
-| 30,000 carts a second on two shows | At 11,000 a second a piece spends about 210 ms in the phase `order`, and is evaluated 2.6 times. The window of its key then admits no more. The nodes use 12 to 14 cores. The simulator reaches 30,000, so the cause is probably the duration of an exchange: a long forecast, and a poll of up to 5 ms, for each undetermined verdict. That is not confirmed | Count undetermined verdicts and time forecasts on real processes. Refine only up to the last undetermined candidate, from cached effects. Make all participants refuse the same carts |
+| 30,000 carts a second on two shows | [13,000](continued-forecasts.md#two-hot-shows-on-real-processes), with 2.8 evaluations a piece. Probably the executor is saturated, and the window keeps 0.2 s of pieces queued | Profile the executor on an idle machine. Let a refinement keep the sets of keys on which no verdict is undetermined. Charge urgent refinements to the same budget as the others. Halve `targetKeyBacklog` for separable pieces, which shortens each refinement |
 | The peak with a tenth of carts, and a cart's cost of under four writes | See [the CPU of a cart](cart-cpu.md) | |
 | Writes behind a cart wait for its slowest partner | They [need the cart's outcome](relayed-verdicts.md#what-a-write-behind-a-cart-waits-for). Stalls below about 30 ms are too short for a relay | Let a stalling origin close ahead sooner. With spare CPU, forecast at the frontier |
 | Absolute deadlines, `PEXPIRE GT`, reads, scripts and users with key patterns exchange rows | Their verdicts depend on the merged time, or on all keys | Start with `GET`, whose result needs a size limit |
