@@ -49,7 +49,8 @@ A guard whose checks pass costs a round trip, and voids its connection's success
 | Holds arrive before the sale opens. The first ones after the opening would be delayed behind later ones | No guard for a key that is absent |
 
 A busy node probes a write's keys instead of a dry run, and the probe decodes no check. So it samples one write in 64, and omits the probe for 64 writes after each guard.
-The table above was measured before that probe existed.
+The table above was measured before that probe existed. With it, on four busy cores at 20,000 holds a second, the share of guards was still over 99%.
+With a tenth of carts and two nodes a site, a run had 2 guards without an effect, and about 7,700 guards a second. I infer that a counter of an earlier check got its incarnation after the dry run. The pause then applies to the failed key all the same.
 
 ## Found by reading
 
@@ -65,7 +66,7 @@ The table above was measured before that probe existed.
 
 | Gap | Next step |
 | --- | --- |
-| A check of a counter with refunds, such as `available`, or of a held seat, gets no guard. A program with one counter for both purposes gains nothing | The second option above, if its 7% is worth a second form. Such a counter also recovers often |
+| A check of a counter with refunds, such as `available`, or of a held seat, gets no guard. A program with one counter for both purposes gains nothing. The generator of seat holds, which gave the 85 and 96%, is one | The second option above, if its 7% is worth a second form. Such a counter also recovers often |
 | A cart gets no guard | Its failing participant could propose one alone, if no participant before it has an earlier check |
 | A cart behind a guard of its own connection gets no early verdict | Let the forecast prove that the guard fails: it lacks only the incarnation of each key |
 | The core simulator has no guards | Give its model an operation that writes only its first key if that key's length is even |
