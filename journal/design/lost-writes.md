@@ -30,4 +30,5 @@ A write that was forwarded to a node which then failed got `-UNKNOWN` at its dea
 
 - A write without a token, or in a chain of lost writes on one key, still gets `-UNKNOWN` after 3.1 s.
 - After a pause or a cut, the copy waits for the link's lease of about 0.9 s. It could leave once the peer is suspected, after 0.25 s, if its flow kept the original outstanding.
-- Commands that follow on the same keys are refused until the reply. A hold could keep them.
+- A command that follows on the same keys is refused, and the write then gets `-UNKNOWN` at its deadline. A hold could keep that command instead.
+  The first version gave the write its result, and the recorder found four refusals that named an unknown outcome which no client had got.

@@ -50,6 +50,33 @@ The node simulation has carts in a tenth of the holds, random client addresses, 
 
 The second table also includes the relays of verdicts. The remaining `-NOQUORUM` were nearly all behind an unknown write on the same connection. I did not measure the rules one by one, and the offers' rule only by `TestRuleX1OfferFollowsADecidedEpochOnlyAboveItsProposals`.
 
+On real processes and an idle 32-core machine, with the generator of seat holds and the stalls of the earlier entry. Runs take 20 s, of which the last 10 count.
+The rows without a figure for before were not run alternately, and include the other changes since the full-size runs. In one of their three rounds the machine waited 309 CPU seconds for its host; those runs are marked *.
+
+| Case | Before | Now | Target |
+| --- | --- | --- | --- |
+| 35 nodes, six stalled, client addresses, a tenth of carts; three alternating runs of the second column above | 2.03 to 2.11 / 5.5 to 5.7; 9 or 10 new epochs | 1.73 to 1.74 / 4.7 to 5.6; 1 | 1.5 / 3.5 |
+| The same with all rules | | 1.77 / 4.2; 7.0 / 19 with refusals* | 1.5 / 3.5 |
+| The same without carts | | 1.46 / 2.6 | 1.5 / 3.5 |
+| At the owners: without carts; with them | | 1.48 / 3.3*; 1.48 / 3.7 | 1.2 / 2.3 |
+| Seven nodes at three shares, three stalled | | 1.89 / 4.7, 1.93 / 5.3, and 2.99 / 13.4*. The first two refused 100,000 to 120,000 commands, with about all writes answered after the warm-up | 1.45 / 3.0, none refused |
+| A site is killed at one share of `booking.json`: the slowest write elsewhere | | 313*, 337 and 313 ms | 400 |
+| The same beside nodes stalled for 25, 16 and 10% | | 389*, 718 and 432 ms | 700 |
+
+What stands in the way:
+
+- **At three shares the stalled nodes have no reserve.** The one stalled for 50% cannot execute the load, and becomes a learner for its memory. The one stalled for 25% keeps serving at about 245 ms. Two such clusters on that machine at once refused 15 to 33% of the writes,
+  in either build, and the run that lost its processors 6%. I infer that the earlier run with 24% refused was such an overload, since its CPU figure was high too.
+- **A hop costs about as much as it saves.** Tokyo's writes take about 250 ms through Singapore, against its floor of 128, and with carts all of its connections follow. That alone adds 0.13 floors to the mean of seven sites.
+
+On 35 shared machines with a tenth of carts at the owners, one run of 67 s with all rules and the other changes had 3 `-NOQUORUM`, 19 `-UNKNOWN`, no learner and 1 to 3 epochs a partition. It still refused 13% for lack of CPU, and routing took 39 ms.
+
+## The recorder
+
+Its epoch a second after the round of moves comes from slot migrations, which the logs show to the end of the run, also at 06045ccd. The ten `-NOQUORUM` after Tokyo's cut did not recur in eight cuts during a migration, six of them with local reads.
+One of them came after 1.97 s, when the router refuses a command that has not started. So a drain or rule X1 is my guess, and nothing confirms it.
+06045ccd had no violation in its two cuts. Both builds violate `majority-commits` while other work starves their cores.
+
 ## What failed, or was not built
 
 - **Routes by key.** A command could change its route at once unless it shares a key with an outstanding one. Its reply would still wait for the old route's, so that saves at most one latency at each change, and changes are now rare.
@@ -72,4 +99,5 @@ The second table also includes the relays of verdicts. The remaining `-NOQUORUM`
 - **Writes that a replica has started when it becomes three times slower get `-UNKNOWN`.** They are committed, and it executes them after their deadline. A peer has their replies sooner, but discards them.
   A redirecting replica could ask a peer to keep the replies of its stream, which must be matched across epochs. For writes with a token, a [duplicate](lost-writes.md) after 1.2 s would do.
 - **A site that needs a snapshot votes only after it,** and a replica that is seconds behind catches up only when the load falls. See [the earlier entry](slow-replicas-keep-voting.md#what-remains).
+- Without transactions the planner still follows stalls: two or three switches a partition in 20 s beside six stalled nodes, and more in a preload. Whether its delegates gain anything beside redirection is not measured.
 - While most peers are congested, a slow replica does not redirect, and its site gets a smaller share.

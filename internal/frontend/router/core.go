@@ -63,6 +63,8 @@ type core struct {
 	hasScheduledDuplicates bool
 	// lostKeyCounts has the number of lostWrites on each key, which is blocked for every task of that session.
 	lostKeyCounts map[sessionKey]int
+	// refusedLostKeys has those of lostKeyCounts for which a task has been refused.
+	refusedLostKeys map[sessionKey]bool
 
 	entryBuffer  []entry
 	flows        map[flowKey]*flow
@@ -103,6 +105,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		throttles:        map[placement.PartitionID]*throttle{},
 		keyCounts:        map[placement.PartitionID]int64{},
 		unknownWrites:    map[sessionKey]uint64{},
+		refusedLostKeys:  map[sessionKey]bool{},
 		lostKeyCounts:    map[sessionKey]int{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{

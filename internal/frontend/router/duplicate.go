@@ -94,9 +94,22 @@ func (c *core) sendDuplicate(lost *lostWrite, original *task) {
 	c.deferredSteps = append(c.deferredSteps, func() { c.routeTask(session, copied) })
 }
 
-// settleLostWrite answers the write or transaction with taskIndex, unless its deadline has passed.
+// recordRefusedSuccessor precedes the answer of r with ReplyBehindUnknown.
+func (c *core) recordRefusedSuccessor(r *request) {
+	for _, key := range listConflictingKeys(&r.operation) {
+		if blocked := (sessionKey{r.flow.key.session, key}); c.lostKeyCounts[blocked] > 0 {
+			c.refusedLostKeys[blocked] = true
+		}
+	}
+}
+
+// settleLostWrite answers the write or transaction with taskIndex, unless its deadline has passed. If a later command was refused
+// for its unknown outcome, the client must get that outcome.
 func (c *core) settleLostWrite(taskIndex uint64, reply operation.Reply) {
-	if index := slices.IndexFunc(c.lostWrites, func(lost lostWrite) bool { return lost.index == taskIndex }); index >= 0 {
+	hasRefusedSuccessor := slices.ContainsFunc(c.lostWrites, func(lost lostWrite) bool {
+		return lost.index == taskIndex && slices.ContainsFunc(lost.keys, func(key order.KeyHash) bool { return c.refusedLostKeys[sessionKey{lost.session, key}] })
+	})
+	if index := slices.IndexFunc(c.lostWrites, func(lost lostWrite) bool { return lost.index == taskIndex }); index >= 0 && !hasRefusedSuccessor {
 		lost := c.lostWrites[index]
 		c.lostWrites = slices.Delete(c.lostWrites, index, index+1)
 		c.finishLostWrite(&lost, reply)

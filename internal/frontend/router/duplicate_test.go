@@ -38,8 +38,6 @@ func TestLostWriteGetsOnlyARecordedReplyOfItsDuplicate(t *testing.T) {
 		if s.runDeferredSteps(); len(s.submissions) != 2 || s.submissions[0].session == s.submissions[1].session {
 			t.Fatalf("the submissions are %+v; expected a duplicate in another session", s.submissions)
 		}
-		s.submitClientLines(connection, time.Hour, "SET a 2")
-		s.expectReply("SET a 2", string(operation.ReplyBehindUnknown.Data))
 		s.submissions[1].done(test.reply)
 		s.runDeferredSteps()
 		expected := test.reply
@@ -107,5 +105,23 @@ func TestLostTransactionGetsTheReplyOfItsDuplicate(t *testing.T) {
 	s.runDeferredSteps()
 	if s.expectReply(line, "+OK"); len(s.lostWrites)+len(s.lostKeyCounts) != 0 {
 		t.Errorf("%d lost writes block %d keys; expected none", len(s.lostWrites), len(s.lostKeyCounts))
+	}
+}
+
+func TestLostWriteStaysUnknownOnceACommandWasRefusedForThat(t *testing.T) {
+	const line = "ONCE token SET a 1"
+	for _, laterLine := range []string{"SET a 2", "MSET a 2 b 2"} {
+		s, connection := newSlotScript(t), &Connection{}
+		s.submitClientLines(connection, time.Hour, line)
+		s.loseFlow(1)
+		s.submitClientLines(connection, time.Hour, laterLine)
+		s.expectReply(laterLine, string(operation.ReplyBehindUnknown.Data))
+		s.submissions[1].done(replyOK)
+		s.runDeferredSteps()
+		s.now += operation.RequestTimeout
+		s.answerLostWrites()
+		if s.expectReply(line, string(operation.ReplyUnknown.Data)); len(s.refusedLostKeys) != 0 {
+			t.Errorf("%d keys are still marked; expected none", len(s.refusedLostKeys))
+		}
 	}
 }

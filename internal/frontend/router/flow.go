@@ -131,6 +131,7 @@ func (c *core) advanceFlow(f *flow) {
 				case r.mustEnterHold():
 					c.moveToHold(r)
 				case c.isBehindUnknownWrite(r):
+					c.recordRefusedSuccessor(r)
 					c.answerRequest(r, operation.ReplyBehindUnknown)
 				case r.wasReturned() && c.isTooLateToStart(&r.task):
 					c.answerRequest(r, c.getReturnRefusal(r))

@@ -74,6 +74,7 @@ func (c *core) countLostKeys(lost *lostWrite, delta int) {
 		blocked := sessionKey{lost.session, key}
 		if c.lostKeyCounts[blocked] += delta; c.lostKeyCounts[blocked] == 0 {
 			delete(c.lostKeyCounts, blocked)
+			delete(c.refusedLostKeys, blocked)
 		}
 	}
 }

@@ -148,6 +148,9 @@ func (c *core) advanceTransaction(t *transaction) {
 		c.moveTransactionToHold(t)
 	case slices.ContainsFunc(t.pieces, func(r *request) bool { return r.flow.firstWaiting != r || r.flow.returnedCount > 0 }):
 	case slices.ContainsFunc(t.pieces, c.isBehindUnknownWrite):
+		for _, r := range t.pieces {
+			c.recordRefusedSuccessor(r)
+		}
 		c.refusePieces(t, operation.ReplyBehindUnknown)
 	case t.dispatchCount >= immediateDispatchCount && c.now-t.dispatchTime < tickInterval:
 	default:
