@@ -159,3 +159,34 @@ Two things remain:
 - At a7a162a, `TestStepFromATwentiethOfTheLoadIsAnsweredPromptly` did not replay exactly on the deterministic runtime. It had one digest in 14 of 18 runs, and another in 4. The cause is unknown.
   Both schedules take 1.03 / 1.26 floors, against limits of 1.3 / 2.0. The scenario of `TestSeedReplaysExactly` had one digest in 100 runs, and the two runs at 9c8dd3f agreed in all 40 digests.
 - The recipe "expired seats are refunded by the hold that takes them" waits 20 ms for a hold of 1 ms, which leaves about 8 ms. It failed 6 of 25 runs with 12 ms, none of 25 with 16 ms, and none of 160 with 20 ms. It is unchanged.
+
+## A third search
+
+After [`verify`](../bugs/verify-fails-during-epoch-switch.md) had failed CI, a model repeated the tests from bce75fd3 to e93ba80b. The 32 cores were shared with other work, at load averages of 50 to 250, and the tests had a lower priority.
+
+| What ran | Runs | Failed |
+| --- | --- | --- |
+| `test/faults` | 8 | 3 |
+| `test/clients` | 4 | 1 |
+| `test/cli`, `test/promises`, `test/security`, `test/smoke`, `test/collections`, `test/monitoring`, `internal/backup`, `client`, `examples/booking` | 4 to 8 each | 0 |
+| The tests of `import --follow`, the owners topology, `slots top` and `full_size.py` | 12 more | 0 |
+| Tests of under 1 s, in some of the packages; and the unit tests that changed up to f1ef2b06 | 10 or 60; 3 to 200 | 0 |
+| About 780 mutants outside the two simulators | Each for 2 s, at most 41 times | 0 survived |
+| `TestMixedLoadUnderRandomFaults`, seeds 2 to 17 at f1ef2b06 | 16 | 0. The failure of seed 4 at 0d440190 was not traced |
+| `make simulation`, twice at once | 187 tests | 0, but [about 25 simulations did not replay](../bugs/simulation-does-not-replay.md) |
+
+The failures, and three more from other runs, all came while the processors were oversubscribed several times. That they need it is inferred, not shown. None of these tests was changed:
+
+| Test | Failure |
+| --- | --- |
+| `TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` (twice), `TestTransactionsKeepTheirOrderAndFailNoCommandWhileSlotsMove`, `TestTransactionsUseAnotherSiteWhileANodeIsDown` | `-OVERLOADED` |
+| `TestRollingUpgradeWithRollback`, `TestFirstUpgradedNodeRefusesNoReadElsewhere` | `-NOQUORUM`. In the second, the two remaining voters took a census |
+| `TestPhpredisClusterRunsNoPartOfAnInterruptedMultiAtOwners` | Both surviving nodes of the site redirected their clients at about that time. The split `MULTI` is the [known limit](../bugs/phpredis-cluster-splits-multi.md) after a change of masters |
+| `TestLibrariesFollowOwnersThroughResizeAndNodeFailure` | redis-py raised a `ClusterError` during the resize. Nodes with different views may have redirected it to each other |
+
+What remains:
+
+- The tests that forbid any refusal fail on a machine that stalls for about a second. Their assertions belong in `nodesim`, and the real processes should check only order and outcomes.
+- A simulation's result is fixed at a commit, but each change of the protocol gives it another schedule. [A late refund](../bugs/slow-coordinator-delays-refunds.md), the goodput of
+  `TestHotShowLeavesOtherShowsTheirCapacityAndLatency` (4,320 against 4,347) and the coverage of `sim.TestVerdictSeeds` each failed on one schedule. So run the simulations at the very commit that is released.
+- The packages under `test/` start about a minute late, behind the unit tests, and `test/clients` then takes almost four. Starting it first would shorten CI, but its clusters would compete with the linker.
