@@ -122,6 +122,8 @@ The other tests of the queue and of the two models moved with their bounds. `Tes
 
 ## What remains
 
+[stable-overload.md](stable-overload.md) has the later changes, among them the waiting reads and the causes of refusals.
+
 - **Three stalled nodes give 1.95 / 5.3 floors, not 1.45 / 3.0.** Flow control is idle there: the majority's delay is 1 ms. The node that runs half of the time takes 3.2 to 3.4 floors although it only forwards, and the other two 1.9 to 2.3. That is the front end's CPU and the stalls themselves.
 - **The onset of an overload takes up to 10 floors,** for 1 to 2 s at twice the capacity and for longer just above it. The long queue fills before the first refusal, and delays the other partitions' replies on the same connections.
   No measure at the replica separates that from a bulk load. A connection could state that it prefers waiting; or the front end could, since it sees whether a client sends while its replies are outstanding.

@@ -8,7 +8,7 @@ Unless stated, three sites were 100 to 200 ms apart. They ran on two to four cor
 | Find | Repeated by | State |
 | --- | --- | --- |
 | **A closed-loop bulk load was refused if its workers started over several seconds.** The rule for a rising demand took it for an open loop, and shedding lasted as long as the load | 48 workers that start within 4 s, each with batches of 1,000 `SET`s: 670,000 refusals in 5 s, and none at 06045ccd. Over several sizes, 3 of 9 runs had refusals, and none of 6 at 06045ccd. Two of three loads that started at once had refusals too, at the queue's limits, so the loop model decided it: 0.4 s of work was refused after a ramp of 4 s, and not without one | Fixed: that rule is deleted. `TestClosedLoopIsSlowedDownWithoutRefusals` |
-| **Pipelined reads of evicted keys are refused on an idle cluster.** `wouldOverloadDisk` refuses at once, although the client waits and its deadline is far | 300,000 keys of 200 bytes and a cache of 16 MiB. Two connections with batches of 5,000 `GET`s had 13 and 16% refused, and none at 06045ccd or with a large cache. One such connection had none, nor had eight with batches of 500 | Open. The read should wait in the admission queue, whose `canStart` so far knows only the slot. `TestReadOfAnEvictedRowWaitsForAShortDiskBacklog` |
+| **Pipelined reads of evicted keys are refused on an idle cluster.** `wouldOverloadDisk` refuses at once, although the client waits and its deadline is far | 300,000 keys of 200 bytes and a cache of 16 MiB. Two connections with batches of 5,000 `GET`s had 13 and 16% refused, and none at 06045ccd or with a large cache. One such connection had none, nor had eight with batches of 500 | Fixed: the read [waits in the admission queue](../design/stable-overload.md#reads-that-wait-for-the-disk). `TestReadOfAnEvictedRowWaitsForAShortDiskBacklog` |
 | **After stalls of 6 s, pipelined carts stay refused.** `auto` has then chosen delegates, at whose sites [a cart cannot follow a write of its connection at once](../bugs/carts-get-noquorum-with-a-majority.md) | Three nodes a site, and one at each stalled for 60% of the time. Five connections each send a transaction on two slots, and `INCR` and `GET` of its first key, 50 times a second. Over half was still refused 16 s after the stalls, at 2.5 s a reply. Without stalls nothing was refused, and under the preset `advance-close` three commands | Open, without a test. 06045ccd has it too. The cause is inferred from those controls |
 
 Once a closed loop that retries at once has started shedding, as by exceeding the queue, it keeps it going. 06045ccd behaves likewise with a hot slot.
