@@ -36,7 +36,7 @@ These suspects were not confirmed:
 | --- | --- |
 | After an excess, the window returns to the highest rate of the last 8 s, less up to 60% as the delay nears its target | It adds what the starts lack for that rate, so it needs no estimate of the latency, which carts double |
 | The growth rises with the time since the last excess | It replaces two terms, and a remembered capacity that each burst overwrote |
-| A delay shrinks the window only after 1 s above its target, or 500 ms while shedding. The majority's delay above 120 ms does so at once | A burst then only pauses the growth. Hot slots keep the immediate rule, since the other slots' latency is their aim |
+| A delay shrinks the window only after 1 s above its target, or 500 ms while shedding. The majority's delay above 120 ms, and the own above 300 ms, do so at once | A burst then only pauses the growth. Hot slots keep the immediate rule, since the other slots' latency is their aim |
 | The own target is 250 ms unless a majority sheds | Six sevenths of a slow replica's writes are other sites', so refusing its clients gains little |
 | The queue is short only once it has not been empty for 250 ms | It absorbs a late batch |
 | Hot slots need 40% of the starts, not 30 | The booking load's two busiest shows have about a quarter of their partition. This is a precaution; no metric shows that state |
@@ -64,6 +64,16 @@ The model's arrivals are even, so it cannot show the gain of the queue. Its p99 
 
 The cost is a longer onset when the capacity really falls. After a drop to a quarter, the model's slowest write takes 1.37 s instead of 1.06, and the latency is normal after 3 s instead of 2.
 
+One run each on 35 shared machines, at the full load with a tenth of carts. Other changes landed between them, and the stolen time differs:
+
+| Build | Commands refused | Floors |
+| --- | --- | --- |
+| Before | 20 and 21% | 3.3 to 3.5 / 15 to 19 |
+| f1ef2b06: without the standing delay | 22% | 2.78 / 11.4 |
+| 0235f5ef: all, with the own delay counting at once only above 600 ms | 13% | 3.23 / 13.4 |
+
+In the last run, the one replica that I traced stopped refusing 1 to 3 s after each cause. The nodes were out of processor time, so the load is still not carried.
+
 ## Not kept
 
 | Attempt | Result |
@@ -74,6 +84,8 @@ The cost is a longer onset when the capacity really falls. After a drop to a qua
 | A restored rate that ignores the delay below its target | 1.22 and 1.29 floors beside a hot show, and 2.2 / 3.7 in the general overload |
 | A proven rate that halves its lead at each excess | No gain over one slow decay |
 | Bursts are ignored up to 250 ms, without a cut of the unused size | 1.75 s after a drop to a quarter |
+| The own delay counts at once only above 600 ms | The p99 beside a starved replica was 4.6 to 10.6 floors over four seeds, against 4.7 to 7.7 |
+| Majority targets of 100 to 120 ms, on 35 machines | 21% refused, 5.8 / 19.8 floors and 16,000 `-UNKNOWN`, though with more stolen time. Work behind a backlog costs more |
 | A short queue of 32 instead of 64 | A light session was refused beside heavy ones |
 | Deleting `updatePriority` | The starved site of `TestStolenTimeAtAllSitesRefusesNoCommandBeyondTheStarvedSite` took 9.5 and 10.5 floors instead of 3.4 and 6.1. Its backlog takes the thread that forwards its clients' commands |
 

@@ -82,8 +82,9 @@ const (
 	// so a recurring burst keeps its window. An excess of unusedSizeExcess removes all above congestedHeadroom times that cost.
 	idleHeadroom, idleDecayTime         = 5, 5 * time.Second
 	congestedHeadroom, unusedSizeExcess = 1.25, 100 * time.Millisecond
-	// A burst leaves the size burstHeadroom times the cost in flight. The part of the majority's delay above maxBurstDelay is an excess at once.
-	burstHeadroom, maxBurstDelay = 2, 120 * time.Millisecond
+	// A burst leaves the size burstHeadroom times the cost in flight. The part of the majority's delay above maxBurstDelay is an
+	// excess at once, and so is that of the own delay above maxOwnBurstDelay.
+	burstHeadroom, maxBurstDelay, maxOwnBurstDelay = 2, 120 * time.Millisecond, 300 * time.Millisecond
 	// rateTimeConstant is that of the mean rate of releases.
 	rateTimeConstant = 400 * time.Millisecond
 	// A slot is hot while its cost exceeds both minHotCost and the cost in flight over maxHotSlotCount.

@@ -154,7 +154,7 @@ func (w *Window) update(now time.Duration, feedback Feedback, shedding sheddingS
 	if w.excessDuration += elapsed; processorExcess == 0 {
 		w.excessDuration = 0
 	} else if w.excessDuration < regulations[shedding].burstDuration {
-		processorExcess = max(feedback.Majority-maxBurstDelay, feedback.Own-maxOwnDelay, 0)
+		processorExcess = max(feedback.Majority-maxBurstDelay, feedback.Own-maxOwnBurstDelay, 0)
 	}
 	if excess := max(processorExcess, feedback.Link-targets.Link); excess > 0 {
 		// A small excess must undo the growth that a small deficit allows, or the delay would settle far above its target.
