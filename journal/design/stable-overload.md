@@ -74,6 +74,19 @@ One run each on 35 shared machines, at the full load with a tenth of carts. Othe
 
 In the last run, the one replica that I traced stopped refusing 1 to 3 s after each cause. The nodes were out of processor time, so the load is still not carried.
 
+An idle 32-core machine with `holdload`, three alternating runs of 17 s, of which the last 7 s count. Five of the small clusters ran side by side. The new build has the other changes of 0.6.0 too. No run had an error but `-OVERLOADED`.
+
+| Cluster; writes offered a second | 06045ccd: thousands answered; p99 in floors | New |
+| --- | --- | --- |
+| Seven nodes; 240,000 | 105, 122, 122; 3.0 to 4.3 | 122, 125, 125; 2.9 to 3.1 |
+| Three sites of two nodes, all on three cores; 45,000 | 37, 45, 37; 2.5 to 10.9 | 45, 45, 45; 2.6 to 8.7 |
+| The same; 57,000 | 29, 46, 43; 6.9 to 9.1 | 38, 51, 53; 6.8 to 9.0 |
+| The same; 135,000 | 30, 33, 36; 7.6 to 10.1 | 33, 42, 33; 6.8 to 8.3 |
+| The same with a tenth of carts; 33,000 | 26, 33, 33; 3.7 to 11.1 | 33, 33, 33; 1.9 to 2.6 |
+| The same; 75,000 | 23, 31, 32; 7.4 to 8.7 | 29, 34, 34; 6.6 to 7.5 |
+
+The first 10 s of the seven nodes have a p99 of 6.9 to 7.8 floors, against 4.4 to 6.6.
+
 ## Not kept
 
 | Attempt | Result |
@@ -120,5 +133,7 @@ Those workers get no error on two cores. A hint from the connection's last pop w
   A pacer by rate, with the window only as a bound on the onset, could replace the gradual release, the stall growth and `restoreRate`.
 - **The onset still takes up to 10 floors for 1 to 3 s.** A closed loop that ramps up within a second and an open loop have the same arrivals until the queue holds a second of work. Only a client's statement can separate them.
 - **Goodput in the simulator is 81 to 86% of saturated processors,** not 90%. Variants that reached 89% had a mean above 2 floors.
+- **Nodes that share cores miss both targets.** At three times their capacity they answer 60 to 80% of their peak, at a p99 of 7 to 8 floors. They parse and refuse 380,000 commands a second on the same three cores.
+  The signal also omits the kernel's run queue, which I take to be their latency; I did not measure it. Four times the capacity and a hundredfold step were not run on real processes.
 - **Hot slots still react to every burst.** On shared machines a hot show probably gets well under its capacity. That is unmeasured.
 - **Late refunds do not slow the other sites.** In the sampled runs their lag stayed under 3.4 s in 99.5% of the samples. Since the sweep is proposed by one replica, a flag in its header would let one slow coordinator refuse all sites again. It should rather resign.
