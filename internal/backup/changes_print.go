@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
@@ -42,6 +43,11 @@ func PrintChanges(ctx context.Context, options ChangeOptions, cursorPath string,
 	if err != nil {
 		return err
 	}
+	if cursor != nil && p.file != nil {
+		if err := truncateIncompleteLine(p.file); err != nil {
+			return fmt.Errorf("remove the incomplete last line of the output: %w", err)
+		}
+	}
 	switch err = FollowChanges(ctx, options, cursor, p); {
 	case errors.Is(err, changefeed.ErrNotRetained):
 		err = fmt.Errorf("%w; discard your copy, and start again with --snapshot and a new --cursor-file", err)
@@ -49,6 +55,40 @@ func PrintChanges(ctx context.Context, options ChangeOptions, cursorPath string,
 		err = nil
 	}
 	return cmp.Or(err, p.saveCursor())
+}
+
+// truncateIncompleteLine removes the bytes after the last newline of output, which a kill, a power loss or a full disk can leave.
+// The saved cursor precedes that line, so it is printed again. An output that cannot be reopened for reading, as on macOS, is unchanged.
+func truncateIncompleteLine(output *os.File) error {
+	reader, err := os.Open(fmt.Sprint("/dev/fd/", output.Fd()))
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	info, err := reader.Stat()
+	if err != nil {
+		return err
+	}
+	completeSize := info.Size()
+	for buffer, newlineIndex := make([]byte, exportBufferSize), -1; completeSize > 0 && newlineIndex < 0; {
+		offset := max(0, completeSize-int64(len(buffer)))
+		chunk := buffer[:completeSize-offset]
+		if _, err := reader.ReadAt(chunk, offset); err != nil {
+			return err
+		}
+		newlineIndex = bytes.LastIndexByte(chunk, '\n')
+		completeSize = offset + int64(newlineIndex) + 1
+	}
+	if completeSize == info.Size() {
+		return nil
+	}
+	if err := output.Truncate(completeSize); err != nil {
+		return err
+	}
+	_, err = output.Seek(completeSize, io.SeekStart) // A descriptor that successive runs inherit may lack O_APPEND.
+	return err
 }
 
 func (p *changePrinter) ApplyChange(change *changefeed.Change) (err error) {

@@ -326,3 +326,27 @@ func TestChangeFeedRefusesAnUnusableCursor(t *testing.T) {
 		requireFailure("is not a cursor")
 	})
 }
+
+// A kill, a power loss or a full disk ends a write to the output within a line. The long line spans several read buffers.
+func TestChangeFeedRemovesAnIncompleteLastLineOfItsFile(t *testing.T) {
+	runWithChangeFeed(t, 1, time.Hour, func(t *testing.T, p procedure) {
+		m, consumer, path := p.Sites[0][0], p.newConsumer(true), filepath.Join(t.TempDir(), "seats.jsonl")
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		testutil.RequireNoError(t, err)
+		defer func() { _ = file.Close() }()
+		consumer.output = file
+		for index, incompleteLine := range []string{"", `{"key":"se`, `{"key":"seat","value":"` + strings.Repeat("x", 3<<20), ""} {
+			consumer.startAt(m)
+			p.requireFirstReply(m, "OK", "SET", fmt.Sprint("seat", index), "sold")
+			time.Sleep(settlingDuration)
+			testutil.RequireNoError(t, consumer.stop())
+			_, err := file.WriteString(incompleteLine)
+			testutil.RequireNoError(t, err)
+		}
+		content, err := os.ReadFile(path)
+		testutil.RequireNoError(t, err)
+		_, _ = consumer.Write(content) // CompareWithExport reports an invalid line.
+		consumer.startAt(m)
+		consumer.finishRun(m)
+	})
+}

@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
@@ -100,5 +101,33 @@ func TestFollowingBackupOutlastsResizes(t *testing.T) {
 		if !slices.IsSortedFunc(lengths, func(a, b int) int { return b - a }) || lengths[0] == 0 || lengths[0] > lengths[movedKeyCount-1]+1 {
 			t.Errorf("the restore to a time during the resize has lists of the lengths %v, which no instant had", lengths)
 		}
+	})
+}
+
+// A log without barriers cannot follow a slot to another partition.
+func TestResizeEndsAFollowingBackupOfClusterVersion2(t *testing.T) {
+	runWithDatedChanges(t, 1, func(t *testing.T, p procedure) {
+		p.ChangeLinks(func(from, to int) bool { return from != to }, func(link *simnet.Condition) { link.Delay /= 8 })
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		m, directory := p.Sites[0][0], t.TempDir()
+		var err error
+		var follower sync.WaitGroup
+		follower.Go(func() { _, err = backup.FollowBackup(ctx, getBackupOptions(m), directory, func(*backup.Manifest) {}) })
+		time.Sleep(2 * settlingDuration)
+		p.requireFirstReply(m, "1", "INCR", counterKeys[0])
+		time.Sleep(settlingDuration)
+		for site := range p.Sites {
+			p.AddMachine(site).Start()
+		}
+		testutil.RequireNoError(t, p.Reconfigure(t.Context()))
+		cancel()
+		follower.Wait()
+		for _, text := range []string{"covers 20", "start a new one", "has moved out of partition 0"} {
+			testutil.RequireError(t, err, text)
+		}
+		p.restoreIntoEmptiedCluster(directory, nil)
+		p.requireStoredKeys(p.Sites[0][0])
+		p.requireFirstReply(p.Sites[0][0], "1", "GET", counterKeys[0])
 	})
 }

@@ -5,9 +5,11 @@ package nodesim
 import (
 	"fmt"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 )
 
@@ -64,6 +66,34 @@ func TestRestoreToATimeHasEarlierWriteAtHigherPosition(t *testing.T) {
 	})
 }
 
+// The skewed node has the writes, and in the second case also the follower.
+func TestRestoreToATimeIsAPrefixAlthoughAWallClockIsWrong(t *testing.T) {
+	t.Parallel()
+	for skew, sourceSite := range map[time.Duration]int{-time.Hour: 2, time.Hour: 0} {
+		t.Run(fmt.Sprint("skew=", skew), func(t *testing.T) {
+			runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+				p.Sites[0][0].SetClockSkew(skew)
+				p.checkRestoresArePrefixes(p.Sites[sourceSite][0], [2]*Machine{p.Sites[0][0], p.Sites[0][0]}, time.Second)
+			})
+		})
+	}
+}
+
+func TestRestoreToATimeIsAPrefixAlthoughDelaysAreAsymmetric(t *testing.T) {
+	t.Parallel()
+	for name, isSlowLink := range map[string]func(from, to int) bool{
+		"follower is ahead":  func(from, _ int) bool { return from == 2 },
+		"follower is behind": func(_, to int) bool { return to == 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+				p.delayLinks(isSlowLink)
+				p.checkRestoresArePrefixes(p.Sites[2][0], [2]*Machine{p.Sites[1][0], p.Sites[0][0]}, 3*time.Second)
+			})
+		})
+	}
+}
+
 // The partitions reach a common timestamp 350 ms apart, or have their own.
 func TestRestoreToATimeIsAPrefixAlthoughClocksDiffer(t *testing.T) {
 	t.Parallel()
@@ -106,6 +136,41 @@ func TestBarriersDelayNoWrite(t *testing.T) {
 			if actual := measureMaxLatency(); actual > expected {
 				t.Errorf("a write took %v during a following backup; expected at most %v", actual, expected)
 			}
+		})
+	})
+}
+
+// The nodes of partition 1 stall repeatedly, while a client writes to partition 0.
+func TestBarriersSpreadNoStallToAnotherPartition(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+		const stallCount, stallDuration = 20, 370 * time.Millisecond
+		measureMaxLatency := func() (highest time.Duration) {
+			var stalls sync.WaitGroup
+			defer stalls.Wait()
+			stalls.Go(func() {
+				for index := range 2 * stallCount {
+					for _, site := range p.Sites {
+						site[1].SetPaused(index%2 == 0)
+					}
+					time.Sleep(stallDuration)
+				}
+			})
+			for startTime := time.Now(); time.Since(startTime) < 2*stallCount*stallDuration; {
+				requestTime := time.Now()
+				p.requireFirstReply(p.Sites[1][0], "OK", "SET", counterKeys[0], 1)
+				if requestTime.Sub(startTime) > time.Second { // The first writes end a quiescent phase.
+					highest = max(highest, time.Since(requestTime))
+				}
+			}
+			return highest
+		}
+		expected, actual := measureMaxLatency()+30*time.Millisecond, time.Duration(0)
+		p.followDuring(p.Sites[0][0], func() { actual = measureMaxLatency() })
+		knownissue.ExpectFailure(t, func() error {
+			if actual > expected {
+				return fmt.Errorf("a write took %v during a following backup; expected at most %v", actual, expected)
+			}
+			return nil
 		})
 	})
 }
