@@ -89,6 +89,9 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	if waitingCount, cost := driver.admission.Queue.GetLength(), driver.admission.Window.GetInFlightCost(); waitingCount != queueLength || cost != flowcontrol.InitialSize || len(driver.migrationSteps) > 0 {
 		t.Errorf("%d operations wait, and the cost in flight is %d; expected the other writes to wait, and the step to start without a charge", waitingCount, cost)
 	}
+	if requestCount := driver.replica.GetStatus().RequestCount; requestCount != 1 {
+		t.Errorf("the replica has %d requests; expected only the step", requestCount)
+	}
 }
 
 // A restarted replica serves before it has caught up, and routers then send it stale reads.
