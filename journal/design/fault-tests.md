@@ -180,7 +180,7 @@ The failures, and three more from other runs, all came while the processors were
 | Test | Failure |
 | --- | --- |
 | `TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow` (twice), `TestTransactionsKeepTheirOrderAndFailNoCommandWhileSlotsMove`, `TestTransactionsUseAnotherSiteWhileANodeIsDown` | `-OVERLOADED` |
-| `TestRollingUpgradeWithRollback`, `TestFirstUpgradedNodeRefusesNoReadElsewhere` | `-NOQUORUM`. In the second, the two remaining voters took a census |
+| `TestRollingUpgradeWithRollback`, `TestFirstUpgradedNodeRefusesNoReadElsewhere` | `-NOQUORUM`. In the second, one of the two remaining voters took a census |
 | `TestPhpredisClusterRunsNoPartOfAnInterruptedMultiAtOwners` | Both surviving nodes of the site redirected their clients at about that time. The split `MULTI` is the [known limit](../bugs/phpredis-cluster-splits-multi.md) after a change of masters |
 | `TestLibrariesFollowOwnersThroughResizeAndNodeFailure` | redis-py raised a `ClusterError` during the resize. Nodes with different views may have redirected it to each other |
 
