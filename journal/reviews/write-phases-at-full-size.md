@@ -10,6 +10,7 @@ One machine cannot carry the full load, and has neither tunnels nor stolen time.
 4. What do those changes give at full size, run alternately with 06045ccd three times?
 5. With relayed verdicts, cheaper carts and calmer redirection, is a tenth of carts carried for 100 s, and which phase is then the longest? Smaller clusters hid the coupling through starved machines.
 6. Does a window that ignores bursts carry it, and does a paced flush remove the bursts? Each flush takes a random variant. Would far higher targets for the delay carry more?
+7. Which load with carts does the resulting code carry on 4 cores, beside 06045ccd, and do 8 cores a node carry the full rates and twice them? The manual must say what is carried, and on what.
 
 ## 06045ccd
 
