@@ -21,7 +21,9 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [The roofline of the booking workload](design/booking-roofline.md)
 - [The booking workload and its checker](design/booking-workload.md)
 - [Overlapping cache misses](design/cache-misses.md)
+- [The CPU of a cart](design/cart-cpu.md)
 - [The memory of a replica that catches up, and of long values](design/catch-up-memory.md)
+- [The change feed](design/change-feed.md)
 - [Each checkpoint carries its slots, restore phase and time](design/checkpoint-summary.md)
 - [Which steps of CI overlap](design/ci-step-overlap.md)
 - [Client connections: pipelining, memory bounds and CPU](design/client-connections.md)
@@ -40,6 +42,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A registry of commands, with typed replies](design/command-registry.md)
 - [Compaction under the full load](design/compaction-pacing.md)
 - [Congestion control on peer connections](design/congestion-control.md)
+- [Continued forecasts](design/continued-forecasts.md)
 - [One coordinator, named by the epoch](design/coordinator.md)
 - [The protocol core](design/core-design.md)
 - [Overload on slow nodes](design/credit-throttle.md)
@@ -55,6 +58,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Expiry and refunds](design/expiry-and-refunds.md)
 - [Expiry by an interval](design/expiry-interval.md)
 - [When to seal](design/failure-policy.md)
+- [A faster resize](design/fast-resize.md)
 - [Fault tests on real processes](design/fault-tests.md)
 - [Stacks, threads and locks under load](design/fiber-stacks.md)
 - [One window at the pace of a majority](design/flow-control.md)
@@ -62,6 +66,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Deadlines from a node whose clocks all stood still](design/frozen-clocks.md)
 - [Proposals far ahead of the clock](design/future-proposals.md)
 - [A Go client](design/go-client.md)
+- [Guards for sold-out holds](design/guards.md)
 - [Separating the guides from the reference](design/guides-and-reference.md)
 - [Hot and cold rows](design/hot-and-cold-rows.md)
 - [Reads of hot keys](design/hot-reads.md)
@@ -78,6 +83,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Local reads](design/local-reads.md)
 - [The log's layout](design/log-layout.md)
 - [Small commands on long values](design/long-values.md)
+- [A lost write with a token is sent again](design/lost-writes.md)
 - [The Lua runtime is our own interpreter](design/lua-runtime.md)
 - [Small commands on many long values](design/many-long-values.md)
 - [A million keys expire or are deleted](design/mass-deletions.md)
@@ -101,8 +107,10 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Parallel backup tests](design/parallel-backup-tests.md)
 - [The peak of one partition, and the CPU outside storage](design/peak-throughput.md)
 - [One estimate of each peer's delay](design/peer-delay.md)
+- [Pinned slots](design/pinned-slots.md)
 - [Building the next batch while one runs](design/pipelined-batches.md)
 - [Point-in-time recovery](design/point-in-time-recovery.md)
+- [Prefetch bursts, and other changes to today's layers](design/prefetch-bursts.md)
 - [The limits of a process](design/process-limits.md)
 - [Batching under processor contention](design/processor-contention.md)
 - [An archive for stable proposals](design/proposal-archive.md)
@@ -112,12 +120,14 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Runs on real machines](design/real-machines.md)
 - [A refund is bound to one incarnation of its counter](design/refunds-are-bound-to-an-incarnation.md)
 - [`trust-disk` refuses a copy](design/refusing-copies.md)
+- [Verdicts from another site](design/relayed-verdicts.md)
 - [The structure of the replica](design/replica-structure.md)
 - [The allocations of replication](design/replication-allocations.md)
 - [One deadline for each request](design/request-deadline.md)
 - [The CPU of a request's path](design/request-path-cpu.md)
 - [Restarting with 12 million keys](design/restart-time.md)
 - [Restarted replicas](design/restarted-replicas.md)
+- [Barriers for a restore to a time](design/restore-barriers.md)
 - [Refusing clients during a restore](design/restore-phase.md)
 - [A site that fails and returns at peak](design/return-at-peak.md)
 - [A site that returns, and a sale that opens](design/returning-site.md)
@@ -138,12 +148,15 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A slow replica keeps voting, and redirects its clients](design/slow-replicas-keep-voting.md)
 - [RENAME, INCRBYFLOAT, KEYS, TIME, ROLE and WAIT](design/small-commands.md)
 - [Sorted layers instead of Pebble](design/sorted-layers.md)
+- [An overload that ends with its cause](design/stable-overload.md)
 - [Epochs under static cuts](design/static-cuts.md)
+- [Steady routes and epochs beside slow replicas](design/steady-routes.md)
 - [Stolen time at every site](design/stolen-time.md)
 - [The store and the overlay](design/store-and-overlay.md)
 - [The store with a full cache](design/store-steady-state.md)
 - [Streams](design/streams.md)
 - [The expiry sweep](design/sweep.md)
+- [Threads and wake-ups on shared machines](design/threads-on-shared-machines.md)
 - [The token table and the token bound](design/token-table.md)
 - [Exact WATCH, and a RESOLVE that does not guess](design/tokens-and-watch.md)
 - [Executing a transaction across partitions](design/transaction-execution.md)
@@ -164,6 +177,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 ## Reviews and independent checks
 
 - [Review of the fixes of access control, diagnostics and listings](reviews/access-and-diagnostics-fixes.md)
+- [Review of the barriers, the change feed and the pause of writes](reviews/barriers-feed-and-pause.md)
 - [Cases on an idle machine](reviews/cases-on-an-idle-machine.md)
 - [Audit of the documented limits](reviews/caveat-audit.md)
 - [Review of chained reads, lost pieces, `KEYS` and malformed pages](reviews/chained-reads-and-lost-pieces.md)
@@ -244,6 +258,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of transactions across partitions](reviews/transactions.md)
 - [Review of upgrades, imports, salvage and packages](reviews/upgrades-imports-and-salvage.md)
 - [Verdicts on real processes](reviews/verdicts-on-real-processes.md)
+- [Version gating and changed tests, from bce75fd3 to 351318ec](reviews/version-gating-and-changed-tests.md)
 - [Review of watched reads of one slot, moved tokens and replaced tests](reviews/watched-reads-and-moved-tokens.md)
 - [Where the time goes at full size](reviews/where-the-time-goes.md)
 - [The window, redirection and reads from disk](reviews/window-and-redirection.md)
@@ -291,6 +306,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A pipeline of chained reads and writes is slow, or refused](bugs/chained-reads-are-refused.md)
 - [A `CHECK` of a key that is a suffix of the written key is refused](bugs/check-of-a-suffix-key-is-refused.md)
 - [Clients held memory that no budget counted](bugs/clients-exceed-node-memory.md)
+- [Cliffs of certificates, subscribers and streams](bugs/cliffs-of-certificates-subscribers-and-streams.md)
 - [`OnetripClockSkew` missed skews above its threshold](bugs/clock-skew-alert-is-late.md)
 - [With an asymmetric link, one wrong clock misdated writes](bugs/clock-skew-enters-protocol-lag.md)
 - [A waiter that has closed still pops](bugs/closed-waiter-pops-member.md)
@@ -586,6 +602,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Service resumed late after pauses of a whole partition](bugs/service-resumes-late-after-pauses.md)
 - [A settlement during a restore dropped a refund](bugs/settlement-during-restore-drops-refund.md)
 - [A silent site stayed live for up to 1.25 s](bugs/silent-site-stays-live.md)
+- [`make simulation` did not replay every seed](bugs/simulation-does-not-replay.md)
 - [Two imports that started together both refunded a hold](bugs/simultaneous-imports-repeat-refund.md)
 - [After a reboot with clocks ahead, a slot move dropped a long token](bugs/slot-move-after-wrong-boot-repeats-long-token.md)
 - [Pipelined commands across slots failed while slots moved](bugs/slot-move-fails-pipelined-transactions.md)
@@ -677,6 +694,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Tokens with many retentions made memory grow without bound](bugs/varied-token-retention-exceeds-memory.md)
 - [With a varying source address, ioredis lost its `WATCH` at shard addresses too](bugs/varying-source-address-loses-watch.md)
 - [`verify` kept failing on a healthy cluster](bugs/verify-fails-after-wrong-clock.md)
+- [`verify` failed just after an epoch had ended](bugs/verify-fails-during-epoch-switch.md)
 - [`verify` passes while a replica serves a wrong row](bugs/verify-misses-row-table.md)
 - [verify waited a minute for halted replicas](bugs/verify-waits-for-halted-replicas.md)
 - [Waiters are overtaken, wake late or saturate their node](bugs/waiters-are-overtaken-or-late.md)
