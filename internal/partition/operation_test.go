@@ -82,7 +82,11 @@ func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	}
 	var batch inputs
 	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes, true)
-	driver.startArrivals(batch.submissions, false)
+	started := driver.allocateOperation() // The next operation that starts reuses it.
+	driver.freeOperations = append(driver.freeOperations, started)
+	if driver.startArrivals(batch.submissions, false); started.done == nil {
+		t.Error("no operation has started; expected the step to start")
+	}
 	if expected := []string{string(operation.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}

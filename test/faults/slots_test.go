@@ -52,6 +52,18 @@ func (c *testCluster) waitForSlotMigrations(target string, remainingLimit int) (
 	return slots
 }
 
+// waitForFirstHandover returns once the number of slots that partition owns differs from initialCount.
+func (c *testCluster) waitForFirstHandover(target string, partition slotmap.PartitionID, initialCount int) {
+	c.t.Helper()
+	c.waitUntil("the first handover", func(ctx context.Context) error {
+		slots, err := c.getAdmin(target).GetSlots(ctx)
+		if err == nil && slots.Partitions[partition].Owned.CountSlots() == initialCount {
+			return fmt.Errorf("partition %d still owns %d slots", partition, initialCount)
+		}
+		return err
+	})
+}
+
 func (c *testCluster) checkSlotCounts(slots admin.Slots, expected ...int) {
 	c.t.Helper()
 	var actual []int
@@ -252,7 +264,7 @@ func TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 // Nothing repeats the request, so the slot migrations must finish by themselves. Tokyo's nodes coordinate them.
 func TestSlotMigrationFinishesDespiteKillsAndPauses(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
-	c.runUnderLoad(25*time.Second, func() {
+	c.runUnderLoad(35*time.Second, func() {
 		for round, fault := range []struct {
 			action, undo string
 			targets      []string
@@ -270,7 +282,8 @@ func TestSlotMigrationFinishesDespiteKillsAndPauses(t *testing.T) {
 				partitions, expected = append(partitions, 3), []int{4096, 4096, 4096, 4096}
 			}
 			c.requestRebalancing("mumbai/2", partitions...)
-			time.Sleep(500*time.Millisecond + time.Duration(round)*170*time.Millisecond) // Each fault meets another step.
+			c.waitForFirstHandover("mumbai/2", 3, 4096-expected[3])
+			time.Sleep(time.Duration(round) * 70 * time.Millisecond) // Each fault meets another step.
 			c.ApplyFault(fault.action, fault.targets...)
 			time.Sleep(1500 * time.Millisecond)
 			c.ApplyFault(fault.undo, fault.targets...)

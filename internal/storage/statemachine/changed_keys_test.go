@@ -110,6 +110,11 @@ func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
 		})
 		return rows
 	}
+	for _, snapshot := range []*Snapshot{older, newer} {
+		if selected := slices.Collect(maps.Keys(scanRows(rowformat.SelectRecords(snapshot, changedKeys), map[string]string{}))); !slices.Equal(selected, changedKeys) {
+			t.Errorf("the selected records are %q, expected only %q", selected, changedKeys)
+		}
+	}
 	copied := scanRows(rowformat.SelectRecords(newer, changedKeys), scanRows(older, map[string]string{}))
 	for _, row := range older.ListChangedRows() {
 		if copied[string(row.StorageKey)] = string(row.Value); row.Value == nil {

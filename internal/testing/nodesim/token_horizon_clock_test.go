@@ -108,25 +108,30 @@ func TestResolveAbortsNoDroppedTokenAfterRebootWithClocksAheadAndLongerRetention
 
 func TestResolveAbortsNoDroppedTokenOfAMovedSlotAfterRebootWithClocksAhead(t *testing.T) {
 	testutil.SkipIfShort(t)
-	runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
-		p.scenario.TokenRetention = stepSettlingDuration
-		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
-		m, writeTime := p.Sites[0][0], time.Now()
-		key := "seat{" + storedKeys[1] + "}"
-		for index := range 20 {
-			p.waitForReply(m, "OK", "ONCE", fmt.Sprint("token", index), "SET", key, "sold")
-			time.Sleep(stepSettlingDuration / 2)
-		}
-		time.Sleep(time.Minute) // All tokens are dropped, so only the horizon moves.
-		change := p.buildChange()
-		change.Target.PartitionCount = 1
-		_, err := change.Run(t.Context())
-		testutil.RequireNoError(t, err)
-		p.scenario.TokenRetention = time.Hour
-		rebootWithSkew(clockStep, slices.DeleteFunc(p.ListMachines(), func(m *Machine) bool { return !m.IsRunning() })...)
-		p.waitForReply(m, "sold", "GET", key)
-		p.requireFirstReply(m, "[forgotten]", "RESOLVE", key, "token0", int(time.Since(writeTime).Seconds())+1)
-	})
+	t.Parallel()
+	for name, moveDelay := range map[string]time.Duration{"with its last tokens": 0, "with only its horizon": time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+				p.scenario.TokenRetention = stepSettlingDuration
+				testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
+				m, writeTime := p.Sites[0][0], time.Now()
+				key := "seat{" + storedKeys[1] + "}"
+				for index := range 20 {
+					p.waitForReply(m, "OK", "ONCE", fmt.Sprint("token", index), "SET", key, "sold")
+					time.Sleep(stepSettlingDuration / 2)
+				}
+				time.Sleep(moveDelay)
+				change := p.buildChange()
+				change.Target.PartitionCount = 1
+				_, err := change.Run(t.Context())
+				testutil.RequireNoError(t, err)
+				p.scenario.TokenRetention = time.Hour
+				rebootWithSkew(clockStep, slices.DeleteFunc(p.ListMachines(), func(m *Machine) bool { return !m.IsRunning() })...)
+				p.waitForReply(m, "sold", "GET", key)
+				p.requireFirstReply(m, "[forgotten]", "RESOLVE", key, "token0", int(time.Since(writeTime).Seconds())+1)
+			})
+		})
+	}
 }
 
 // A write that is in flight at a crash is the usual purpose of RESOLVE.
