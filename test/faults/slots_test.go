@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -83,7 +84,8 @@ func (c *testCluster) repeatUntilStopped(rounds ...func(number int) error) (stop
 		running.Go(func() {
 			for number := 1; !isStopped.Load(); number++ {
 				if err := runRound(number); err != nil {
-					c.t.Errorf("round %d: %v", number, err)
+					c.t.Errorf("round %d at %s: %v", number, time.Now().UTC().Format(time.StampMilli), err)
+					c.logRefusalCounts()
 					return
 				}
 			}
@@ -95,6 +97,18 @@ func (c *testCluster) repeatUntilStopped(rounds ...func(number int) error) (stop
 	}
 	c.t.Cleanup(stop)
 	return stop
+}
+
+// logRefusalCounts logs the causes of each running node's -OVERLOADED replies, which the replies do not name.
+func (c *testCluster) logRefusalCounts() {
+	for _, node := range c.GetFile().Nodes {
+		metrics, _ := admin.Client{Address: node.AdminAddress}.GetMetrics(c.t.Context()) // A node that is down has none.
+		for name, count := range metrics {
+			if count > 0 && strings.Contains(name, "_refusals_total{cause=") {
+				c.t.Logf("%s has %s %v", node.Name, name, count)
+			}
+		}
+	}
 }
 
 func listKeys(prefix string, count int) (keys []string) {
