@@ -125,3 +125,21 @@ func TestLostWriteStaysUnknownOnceACommandWasRefusedForThat(t *testing.T) {
 		}
 	}
 }
+
+// Each failure of a link examines all lost writes again, so the record of an unknown write must last as long as a lost one behind it.
+func TestRule7WriteIsNotRepeatedAfterAnEarlierOneHasBecomeUnknown(t *testing.T) {
+	s, connection := newSlotScript(t), &Connection{}
+	s.submitClientLines(connection, time.Hour, "SET a 1")
+	s.now += operation.RequestTimeout / 2
+	s.submitClientLines(connection, time.Hour, "ONCE t SET a 2")
+	s.loseFlow(1)
+	s.runDeferredSteps()
+	s.now += operation.RequestTimeout / 2
+	s.answerLostWrites()
+	s.pruneUnknownWrites()
+	s.expectReply("SET a 1", string(operation.ReplyUnknown.Data))
+	s.submitClientLines(connection, time.Hour, "ONCE u SET b 3")
+	s.submissions = nil
+	s.loseFlow(0)
+	s.expectSent("0:b=3")
+}

@@ -54,6 +54,9 @@ func (c *core) pruneUnknownWrites() {
 			oldestIndex = min(oldestIndex, h.tasks[index].index)
 		}
 	}
+	for index := range c.lostWrites { // sendDuplicates examines each again at the next failure of a link.
+		oldestIndex = min(oldestIndex, c.lostWrites[index].index)
+	}
 	maps.DeleteFunc(c.unknownWrites, func(key sessionKey, lastIndex uint64) bool {
 		return lastIndex < oldestIndex && c.spanningReads[key.session] == nil // Those may be routed again.
 	})
