@@ -203,6 +203,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
 - [Review of the seal conditions and the varying request timeout](reviews/failover-and-request-timeout.md)
 - [Review of the fixes for failovers, processor overload and late reads](reviews/failover-overload-and-late-reads.md)
+- [Review of the fast resize, pins, guards and duplicates](reviews/fast-resize-pins-and-guards.md)
 - [Independent check of credits, slot pacing and slow syncs](reviews/flow-control.md)
 - [Review of the fixes in the front end](reviews/front-end-fixes.md)
 - [The independent check of the booking flow](reviews/independent-check-booking.md)
