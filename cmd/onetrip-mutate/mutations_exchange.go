@@ -105,7 +105,7 @@ var exchangeMutations = []mutation{
 		"testing/nodesim.TestCartsResumeAfterOnePartitionRestartsWithAnotherTime"},
 	{"rule X15: any global proposal passes a suspended one", "findDelay",
 		"return r.findSuspensionDelay(p)", "",
-		transactionSeeds},
+		"testing/sim.TestRuleX15SecondGlobalProposalWaitsForSuspendedProposals"},
 	{"rule X16: a partner retires before its pieces are stored", "NeedsPartner",
 		"complete.IsBefore(r.transactions.exchange.GetLastPosition(partition)) || ", "",
 		"testing/sim.TestRuleX16PartnerIsNeededWhileAnotherSitesPieceLacksItsInput"},

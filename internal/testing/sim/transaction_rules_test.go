@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -132,6 +133,24 @@ func TestRuleX14FenceWaitsForSuspendedProposals(t *testing.T) {
 	}
 	p.setPartnerCut(false)
 	testutil.RequireNoError(t, p.own.pollUntil("the fence is settled", p.own.GetSites(), isSettled))
+}
+
+// The first global write keeps the state at the suspended positions. The second would replace it.
+func TestRuleX15SecondGlobalProposalWaitsForSuspendedProposals(t *testing.T) {
+	p := startPartitionPair(t)
+	_, successor := p.blockKeys()
+	n, global := p.own.GetNode(2), Command{Keys: []Key{2}, IsGlobal: true}
+	testutil.RequireNoError(t, p.own.RunUntil("2 proposals are suspended", 3*time.Second, func() bool { return n.GetStatus().SuspendedCount == 2 }))
+	p.requireOutcome(n.Submit(global), replica.OutcomeExecuted, time.Second)
+	p.runFor(2 * order.GlobalDelay)
+	second := n.Submit(global)
+	if p.runFor(time.Second); second.HasTakenEffect() {
+		t.Error("the second global write took effect before the suspended proposals; expected it to wait")
+	}
+	p.setPartnerCut(false)
+	if testutil.RequireNoError(t, p.CheckConvergence()); !successor.HasTakenEffect() || !second.HasTakenEffect() {
+		t.Errorf("HasTakenEffect is %t for the suspended write and %t for the second global write; expected true for both", successor.HasTakenEffect(), second.HasTakenEffect())
+	}
 }
 
 func TestPeersSupplyTheInputsOfAFailedNode(t *testing.T) {
