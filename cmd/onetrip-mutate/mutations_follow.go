@@ -43,5 +43,5 @@ var followMutations = []mutation{
 		"testing/nodesim.TestRestoreToATimeIsAPrefixOfTheWrites"},
 	{"rule X26: a running node need not confirm a barrier", "listBarrierRelays",
 		"relays[target] = append(relays[target], relay)", "",
-		"testing/nodesim.TestRestoreToATimeIsAPrefixOfWritesAtAnUnreachableSite"},
+		"backup/dataserver.TestUnreachableNodeWithAConnectedPeerHasBarrierRelays"},
 }
