@@ -198,6 +198,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Review of unknown writes, restored disks, the narrower interval and `INFO`](reviews/disks-and-unknown-writes.md)
 - [Review of four fixes for clock faults](reviews/distant-lower-ends-moved-tokens-and-cart-starts.md)
 - [The documents contradicted one another](reviews/documents-contradict-one-another.md)
+- [Review of duplicates, early offers and relayed verdicts](reviews/duplicates-offers-and-relayed-verdicts.md)
 - [Review of EVAL](reviews/eval.md)
 - [Review of the fixes in execution and storage](reviews/execution-and-storage-fixes.md)
 - [Review of the executor's batches, priority and fingerprints](reviews/executor-priority.md)
@@ -471,6 +472,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [A missing file of the token index discards an intact store](bugs/missing-index-file-discards-store.md)
 - [Moving a slot whose long values keep changing fails commands](bugs/moving-long-values-fails-commands.md)
 - [Slot moves refused commands and delayed refunds](bugs/moving-slots-refuse-commands.md)
+- [Three mutants survived a new schedule](bugs/mutants-survive-a-new-schedule.md)
 - [A hold lost its refund when an open interval narrowed](bugs/narrowing-interval-drops-refund.md)
 - [`reconfigure` with wrong addresses stopped every site](bugs/new-addresses-stop-cluster.md)
 - [A new cluster answered as an empty one until its restore began](bugs/new-cluster-answers-before-restore.md)

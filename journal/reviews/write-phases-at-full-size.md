@@ -180,3 +180,126 @@ Also open: `TestMixedLoadUnderRandomFaults -seed 4` failed at 0d440190 with one 
 On idle cores at e7f39e72, the history without local reads violated no promise. The one with `max_clock_error = "1ms"` violated one, `majority-commits`: ten commands at healthy sites got `-NOQUORUM`.
 The three that it printed were pipelined on one connection at Mumbai, 3.5 s after Tokyo was cut off; two of them were transactions on several slots. No answer was wrong.
 Both histories had over one new epoch a second, from about their round of moves to the end. A slot migration would explain that, but I did not confirm it. I did not trace the refusals, nor run 06045ccd beside it.
+
+## With relayed verdicts, cheaper carts and a calmer window
+
+35 machines of 4 cores, the owners, a tenth of carts. Each row is one run, and the machines differ between clusters, so only rows of one cluster compare. The three clusters used 21, 26 and 38 core-hours.
+
+| Cluster | Code | Stolen, %: mean; worst | Without an answer | Floors | µs a write | Wait for order, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | f1ef2b06, 100 s | 5; 55 | 22%, with 6,037 `-NOQUORUM` | 2.78 / 11.4 | 52 | 73 |
+| First | The same through client addresses, 40 s | 2; 19 | 9.7% | 3.29 / 9.3 | 50 | 67 |
+| Second | 0235f5ef, whose window ignores bursts; random variants of the flush; 75 s | 9; 57 | 13% | 3.23 / 13.4 | 50 | 80 |
+| Second | The same with targets of 100 to 120 ms for the majority's delay, not 20 to 40 | 11; 41 | 21%, with 16,229 `-UNKNOWN` | 5.80 / 19.8 | 57 | 209 |
+| Third | 45c2384b, with the paced flush; 50 s | 5; 30 | **1.3%** | **2.29 / 7.9** | 41 | 54 |
+| Third | 06045ccd, run next | 4; 30 | 30% | 3.39 / 11.1 | 55 | |
+
+In the first run, one partition carried 41,000 proposals a second for 10 s. A burst of 300 ms at all its replicas then cut the windows, and it stayed at about 28,000 with the same CPU.
+I concluded that the controller bought 20 ms with a fifth of refusals, and asked for far higher targets. The fourth row refutes that: behind a backlog a write costs more, so the goodput falls. The bursts came with [the store's flushes](../design/threads-on-shared-machines.md#the-flush-again-at-full-size).
+
+The third cluster's other cases, one run of each version. That is fewer than the three alternations that a claim of a gain needs.
+
+| Case | 45c2384b | 06045ccd |
+| --- | --- | --- |
+| 0.7 of the rates, a tenth of carts | 0.13%, 1.49 / 3.23, 43 µs; the worst machine lost 30% | 10%, 3.17 / 10.6, 59 µs; 57% |
+| The full rates without carts | One command, 1.37 / 3.32, 33 µs; 17% | 1.7%, 1.40 / 3.36, 39 µs; 56% |
+
+The run of 45c2384b:
+
+| | part | plain | owners |
+| --- | --- | --- | --- |
+| Flags | `--scale 0.7 --cart-share 0.1 --history-limit 20000` | `--history-limit 20000` | `--cart-share 0.1 --history-limit 20000` |
+| Checks | passed | passed | passed |
+| Writes; reads answered a second | 104,769; 279,785 | 149,982; 400,014 | 148,160; 395,111 |
+| Commands without an answer, % | 0.132 | 0.000 | 1.255 |
+| Errors, with the warm-up | 19,096 overloaded | 1 overloaded | 292,067 overloaded |
+| A write in floors: mean; typical; slowest 1% | 1.49; 1.37; 3.23 | 1.37; 1.28; 3.32 | 2.29; 1.99; 7.90 |
+| A write in ms: mean; typical; slowest 1% | 184; 172; 402 | 170; 162; 426 | 286; 246; 1,079 |
+| Its limit in ms, at 1.03 floors | 128 | 128 | 128 |
+| **Its phases in ms: mean; slowest 1%** |  |  |  |
+| The generator's lateness | 1.1; 15 | 0.9; 5 | 1.6; 24 |
+| To its node and back | 6.7 | 5.1 | 9.8 |
+| Routing and forwarding | 5.0 | 4.6 | 23.5 |
+| Admission | 0.1; under 1 | 0.1; under 1 | 1.4; under 40 |
+| Wait for a flush, and earlier attempts | 4.7; under 40 | 2.4; under 20 | 7.2; under 80 |
+| Commit | 136.5; under 320 | 136.2; under 320 | 146.2; under 320 |
+| Wait for order | 18.8; under 160 | 11.3; under 160 | 53.6; under 640 |
+| Execution | 2.9; under 40 | 3.3; under 40 | 12.5; under 80 |
+| Wait behind earlier replies | 8.4; under 160 | 5.8; under 80 | 30.3; under 320 |
+| All phases at the replica | 162.9 | 153.3 | 220.9 |
+| That mean by node: half; 90%; the last | 161; 179; 256 | 146; 179; 227 | 208; 298; 338 |
+| **The nodes' machines in %: mean; highest** |  |  |  |
+| The node computes | 28; 35 | 29; 41 | 38; 46 |
+| The kernel's network and other processes | 21; 25 | 15; 18 | 19; 23 |
+| Waits for the disk | 1; 1 | 1; 1 | 1; 1 |
+| Waits for its host (stolen) | 4; 30 | 4; 17 | 5; 30 |
+| Idle | 46; 62 | 51; 67 | 38; 52 |
+| The disk is busy | 17; 25 | 17; 24 | 13; 21 |
+| Sends, MB/s | 13; 16 | 14; 18 | 19; 27 |
+| The generators' machines are busy | 36; 40 | 35; 39 | 36; 41 |
+| The generators' stolen time | 5; 30 | 6; 26 | 8; 40 |
+| CPU for a write at a replica in µs; the roofline is 11.3 | 43 | 33 | 41 |
+| Largest node, MiB | 4,029 | 4,067 | 4,140 |
+| The last nodes | tokyo-2: 256 ms, 30% stolen, 47% busy, lag 316 ms, 0 epochs. singapore-2: 201 ms, 13% stolen, 48% busy, lag 261 ms, 0 epochs | mumbai-4: 227 ms, 13% stolen, 51% busy, lag 393 ms, 1 epochs. milan-3: 218 ms, 16% stolen, 49% busy, lag 525 ms, 2 epochs | tokyo-0: 338 ms, 1% stolen, 60% busy, lag 474 ms, 2 epochs. oregon-2: 325 ms, 3% stolen, 60% busy, lag 464 ms, 0 epochs |
+
+The preload in seconds, for half of the generators, 90% and the last: 65; 80; 80.
+
+### On 8 cores
+
+35 machines of 8 cores and 45c2384b, one run; 45 core-hours. This cluster lost three times as much time, and so did its generators. Two generators missed the start of the last case.
+
+| | light | owners | client | double |
+| --- | --- | --- | --- | --- |
+| Flags | `--scale 0.05 --cart-share 0.1 --history-limit 20000` | `--cart-share 0.1 --history-limit 20000` | `--routing client --cart-share 0.1 --history-limit 20000` | `--scale 2 --cart-share 0.1 --history-limit 20000` |
+| Checks | passed | passed | passed | inconclusive |
+| Writes; reads answered a second | 7,499; 20,058 | 139,949; 380,172 | 146,566; 399,095 | 151,087; 399,458 |
+| Commands without an answer, % | 0.000 | 5.452 | 0.815 | 29.958 |
+| Errors, with the warm-up | none | 606 noquorum, 2,204,034 overloaded, 21,342 unknown | 33,145 noquorum, 157,805 overloaded, 92 unknown | 832 noquorum, 6,025,335 overloaded, 7,868 unknown |
+| A write in floors: mean; typical; slowest 1% | 1.30; 1.21; 2.20 | 3.67; 2.52; 20.51 | 4.48; 2.87; 25.76 | 5.66; 3.83; 24.58 |
+| A write in ms: mean; typical; slowest 1% | 160; 157; 270 | 452; 311; 2,527 | 547; 357; 2,859 | 699; 473; 2,836 |
+| Its limit in ms, at 1.03 floors | 128 | 128 | 128 | 128 |
+| **Its phases in ms: mean; slowest 1%** |  |  |  |  |
+| The generator's lateness | 0.4; 5 | 3.3; 55 | 1.8; 20 | 14.4; 306 |
+| To its node and back | 6.7 | 19.8 | 192.3 | 26.0 |
+| Routing and forwarding | 0.6 | 31.2 | 84.8 | 68.1 |
+| Admission | 0.0; under 1 | 2.5; under 80 | 0.1; under 1 | 13.6; under 320 |
+| Wait for a flush, and earlier attempts | 3.1; under 40 | 17.3; under 640 | 7.8; under 80 | 34.9; under 1,280 |
+| Commit | 136.9; under 320 | 161.4; under 320 | 159.8; under 320 | 191.1; under 640 |
+| Wait for order | 12.0; under 80 | 108.0; over 1,280 | 34.0; under 320 | 160.3; over 1,280 |
+| Execution | 0.0; under 1 | 12.0; under 80 | 8.9; under 80 | 19.6; under 80 |
+| Wait behind earlier replies | 0.4; under 10 | 97.0; over 1,280 | 57.7; under 640 | 170.7; over 1,280 |
+| All phases at the replica | 152.0 | 301.1 | 210.6 | 419.5 |
+| That mean by node: half; 90%; the last | 149; 176; 206 | 302; 359; 555 | 204; 239; 319 | 397; 556; 2,049 |
+| **The nodes' machines in %: mean; highest** |  |  |  |  |
+| The node computes | 5; 7 | 23; 32 | 23; 31 | 24; 35 |
+| The kernel's network and other processes | 9; 14 | 10; 12 | 10; 12 | 9; 11 |
+| Waits for the disk | 1; 2 | 1; 1 | 1; 1 | 1; 1 |
+| Waits for its host (stolen) | 16; 56 | 15; 56 | 19; 58 | 17; 52 |
+| Idle | 69; 91 | 51; 69 | 48; 73 | 50; 80 |
+| The disk is busy | 29; 57 | 21; 40 | 21; 42 | 19; 35 |
+| Sends, MB/s | 2; 2 | 19; 27 | 24; 50 | 23; 37 |
+| The generators' machines are busy | 14; 18 | 25; 32 | 26; 34 | 23; 38 |
+| The generators' stolen time | 16; 33 | 24; 54 | 26; 53 | 17; 48 |
+| CPU for a write at a replica in µs; the roofline is 11.3 | 232 | 53 | 52 | 54 |
+| Largest node, MiB | 3,854 | 4,884 | 4,569 | 5,591 |
+| The last nodes | mumbai-2: 206 ms, 56% stolen, 16% busy, lag 177 ms, 0 epochs. ireland-4: 177 ms, 56% stolen, 14% busy, lag 164 ms, 0 epochs | singapore-3: 555 ms, 38% stolen, 27% busy, lag 1,000 ms, 4 epochs. oregon-1: 435 ms, 15% stolen, 36% busy, lag 1,052 ms, 2 epochs | singapore-4: 319 ms, 47% stolen, 30% busy, lag 4,023 ms, 2 epochs. canada-2: 302 ms, 35% stolen, 34% busy, lag 364 ms, 1 epochs | oregon-1: 2,049 ms, 17% stolen, 28% busy, lag 8,446 ms, 1 epochs. tokyo-4: 654 ms, 15% stolen, 30% busy, lag 607 ms, 5 epochs |
+
+The preload in seconds, for half of the generators, 90% and the last: 87; 109; 109.
+
+- **The failures of the second case came in two episodes.** In the 22 s after them almost nothing was refused, and the wait for order was 35 to 62 ms.
+  In each episode the partition with a machine at 56% stolen time, or the one at 45%, took a census first, and within about a second others did too. In the first, all five did.
+  A replica then had up to 5,600 suspended proposals, the wait for order was 560 to 800 ms, and refusals lasted another 6 to 8 s.
+  I infer that a stall of that voter stopped its partition, and that its partners took their wait for its verdicts for a stall of their own. I did not reproduce it.
+- **A node used under two cores of eight,** and a write still cost 53 µs. So more cores do not help one partition on such machines.
+- **A third of all proposals are forecast** while the load is carried: 12,000 to 14,000 a second at each replica, and 6,000 to 10,000 on the quieter machines. About 1,000 inputs a second are relayed, against about 2,100 pieces.
+
+### What stands in the way now
+
+1. With carts a write costs 41 to 53 µs, and a node of 4 cores [falls behind at 1.75 cores](../design/threads-on-shared-machines.md). The busiest partition has no reserve, and a backlog raises the cost further.
+2. A voter that is seconds behind keeps its vote and its streams, so its longest stalls reach every write of its partition, and through carts all partitions. Next: reproduce the episodes above in `nodesim`, with one node that pauses for 1 to 2 s, and keep a wait for a partner from sealing an epoch.
+3. Without carts a write takes 170 ms against the limit of 128, and with them 286. The wait for order, routing and earlier replies have 107 ms of that.
+
+### The recorder again
+
+At 141435b4, on a machine with a load average of 60 to 190, the history without local reads violated no promise. The one with them violated `majority-commits` for six commands: five `-UNKNOWN` and a `-NOQUORUM` behind one, in the round of stalls.
+The three that it printed were at Canada, and took 3.1 s. No answer was wrong. I did not trace them, nor repeat the run on an idle machine.
