@@ -34,7 +34,7 @@ var localReadMutations = []mutation{
 		"testing/sim.TestRestartedReplicaRevealsNoWriteEarly"},
 	{"rule L7: a salvage precedes the end of the log", "ExecuteLog",
 		"return r.getLeaseWaitEnd()", "return 0",
-		"testing/nodesim.TestSalvageAfterRestartHasWritesBeyondLeasedEpoch"},
+		"consensus/replica.TestExecuteLogReportsLeaseWaitBeforeLaterWrites"},
 	{"rule 7: a proposal or forward becomes visible after its deadline", "missesDeadline",
 		"e.getLeases().VisibilityDelay", "time.Duration(0)",
 		"testing/sim.TestTimedOutWriteDoesNotFollowLaterLocalRead"},
