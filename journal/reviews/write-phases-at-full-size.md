@@ -287,7 +287,7 @@ The preload in seconds, for half of the generators, 90% and the last: 65; 80; 80
 The preload in seconds, for half of the generators, 90% and the last: 87; 109; 109.
 
 - **The failures of the second case came in two episodes.** In the 22 s after them almost nothing was refused, and the wait for order was 35 to 62 ms.
-  In each episode the partition with a machine at 56% stolen time, or the one at 45%, took a census first, and within about a second others did too. In the first, all five did.
+  In each episode the partition with a machine at 56% stolen time, or the one at 45%, took a census first, and within about a second others did too. In the first, all five did within 4 s.
   A replica then had up to 5,600 suspended proposals, the wait for order was 560 to 800 ms, and refusals lasted another 6 to 8 s.
   I infer that a stall of that voter stopped its partition, and that its partners took their wait for its verdicts for a stall of their own. I did not reproduce it.
 - **A node used under two cores of eight,** and a write still cost 53 µs. So more cores do not help one partition on such machines.
