@@ -303,3 +303,15 @@ The preload in seconds, for half of the generators, 90% and the last: 87; 109; 1
 
 At 141435b4, on a machine with a load average of 60 to 190, the history without local reads violated no promise. The one with them violated `majority-commits` for six commands: five `-UNKNOWN` and a `-NOQUORUM` behind one, in the round of stalls.
 The three that it printed were at Canada, and took 3.1 s. No answer was wrong. I did not trace them, nor repeat the run on an idle machine.
+
+### On one idle machine, at 0c17b4e7
+
+32 cores, ring7, three alternating runs of 20 or 25 s with the generator of seat holds, after its first 10 s. The host delayed the machine in the first run of each version, and in the third of the new one.
+
+| Case | New | 06045ccd |
+| --- | --- | --- |
+| One share | 1.079 to 1.086 / 1.33 to 1.34; 0.149 to 0.152 CPU s per 1,000 writes | 1.077 to 1.121 / 1.33 to 1.70; 0.163 to 0.210 |
+| Three shares, three nodes stalled: writes refused | 5%, 2.70 / 15.3; none, 1.88 / 4.9; none, 1.94 / 5.7 | 19%, 2.02 / 6.4; 14%, 1.87 / 7.0; 12%, 1.76 / 5.6 |
+| 35 nodes, the full load through client addresses, with the default connections | Under 1%, 7.6 / 15; none, 2.7 / 8.4; 2%, 12.2 / 19 | 19%, 46 / 62; 4%, 6.6 / 15; 7%, 10.4 / 18 |
+
+The medians of the CPU at one share give 0.80, and the two least disturbed runs 0.91. The new code refused 73,000 to 106,000 commands in the first 10 s of each stalled run. The last case saturates the machine in both versions.
